@@ -1,7 +1,7 @@
 """Counts failed requests around a rollover, a failover, a full restart and an overload.
 
 Three nodes share four cores. Searches arrive at half of the measured saturation rate. Run it from
-the repository's root, with PYTHONPATH=acceptance/src/test/reproductions.
+the repository's root, with PYTHONPATH=acceptance/src/test/reproductions/support.
 """
 
 import time

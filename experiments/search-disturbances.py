@@ -1,7 +1,7 @@
 """Measures searches through disturbances, in an open loop, and checks the total of every answer.
 
 Six nodes in three zones are each pinned to their own cores. Run it from the repository's root, with
-PYTHONPATH=acceptance/src/test/reproductions. journal/search-load-control.md has the results.
+PYTHONPATH=acceptance/src/test/reproductions/support. journal/search-load-control.md has the results.
 """
 
 import argparse

@@ -22,7 +22,7 @@ The tables describe each bug when its test was written. Many have been fixed sin
 | J32 | The eased draft with a stall of 800 ms every 2 s now passes with varied queries, and is an ordinary test. With one repeated query, 93 of 7,500 searches are shed. The case of expensive searches has no test. |
 | J15 | [Shown](bugs/J15-expansions-differ.md) beside a real OpenSearch. |
 | J24 | No test. core-8 was its only known trigger, and is fixed. |
-| J25 | No test. No node exited in 20 alias switches with pauses of up to 6 s (`j25_alias_switches_with_pauses.py`). A [SIGHUP](untried-leads.md) was not tried. |
+| J25 | No test. No node exited in 20 alias switches with pauses of up to 6 s (`alias_switches_with_pauses.py`). A [SIGHUP](untried-leads.md) was not tried. |
 | J34 | A script shows only the closed connections, with 3,539 clients that each sent one search. |
 | J31, J33, J36 | No test. One run had three nodes, 50,000 documents, eight search clients and two writers, each below 50 requests a second. No request failed or took over 0.6 s during a rollover and a failover, or once all ports were open after a full restart. Saturation needs a machine of its own. |
 
@@ -40,7 +40,7 @@ The tables describe each bug when its test was written. Many have been fixed sin
 | clients-3, clients-31, clients-56, core-25, history-6, leads-6, leads-7, operations-5, operations-23, operations-29, operations-33, J13, J16, J18, J29 | The first script showed a remaining case of each. |
 | history-5 | The first script waited for green health on one node with replicas. |
 | operations-18 | Shown in the simulator, by `WrongValueTest`. |
-| J22 | At Lord Howe's clock changes, empty and filled buckets have the same starts (`j22_empty_bucket_moves_at_clock_change.py` passes). The difference from OpenSearch was [another one](bugs/J22-small-differences.md). |
+| J22 | At Lord Howe's clock changes, empty and filled buckets have the same starts (`empty_bucket_moves_at_clock_change.py` passes). The difference from OpenSearch was [another one](bugs/J22-small-differences.md). |
 | clients-6, clients-43, clients-90, clients-96, history-4, identity-5, limits-5, operations-27 | The first script showed a remaining case of each. |
 | clients-1, clients-4 | The first script showed each, the second on Kafka 2.4.1. |
 | J7 on brokers before 3.0 | Two drafts passed: one lost the first page's cursor, and both let the relay run on after the loss. A kill at its next cursor record repeats ten events. A proxy drops the marker; that Kafka 2.4.1 drops one by itself was not shown. |
@@ -62,5 +62,5 @@ In one full run on bdf5a427, these `manual` scripts passed although nothing fixe
 
 In a run on 7911b7d7, feed-18's `silent_sink_stalls_large_events.py` passed too, because of [a race](bugs/feed-18-hung-sinks-hold-request-budget.md).
 
-`j09_trusted_copy_and_original_both_run.py` passed twice, although the original disk had acknowledged a write. Probably that write was lost in place of
+`trusted_copy_and_original_both_run.py` passed twice, although the original disk had acknowledged a write. Probably that write was lost in place of
 the copy's; the script did not check it. It now does, and its next run lost the copy's 20 writes.

@@ -32,7 +32,7 @@ At 2be4bc6e, `consumer_history_check.py` reported 1,633 "late" snapshot copies, 
 rollovers. In the printed example, the rollover's copy of the same version came first. The manual orders a snapshot's copy only before later edits, so the
 checker was too strict.
 
-`history_with_resource_faults.py` failed in its set-up, with a busy data directory. `j29_lagging_full_voter_stops_reads.py` missed its bug in one of two runs.
+`history_with_resource_faults.py` failed in its set-up, with a busy data directory. `lagging_full_voter_stops_reads.py` missed its bug in one of two runs.
 All three scripts were [corrected](test-changes.md#scripts-that-failed-or-missed-in-the-long-runs).
 
 At 0f85214b, 405 of 500 scripts passed, and 89 failed as expected. The scripts of cluster-12 and core-32 missed their triggers. The other four showed

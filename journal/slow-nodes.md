@@ -33,7 +33,7 @@ Local processes, on a machine that other work kept busy. Each figure is one run,
 |---|---|---|---|---|
 | Stopped for 20 ms of every 30 (`bench events`, 6 nodes, 1,000 edits/s, 200 searches/s) | 2.8 s | 103, 75 | 79, 64 | 18 s |
 | Stopped for 300 ms of every 1,500; the same run | 4.1 s | 73, 84 | 57, 62 | 61 s, as a relapse |
-| Fsyncs of 250 ms (`core/slow_node_keeps_leaderships.py`) | 2.4 s | 105, 47 | | |
+| Fsyncs of 250 ms (`replication/slow_node_keeps_leaderships.py`) | 2.4 s | 105, 47 | | |
 | The same, a second run | 2.9 s | 23, 15 | | |
 | The same **before the change**, at the same time | The end, 40 s | 24, 495 | | |
 | One core, shared with four busy processes (`FAULT=cpu`) | **Not marked** | 112, 47 | | |

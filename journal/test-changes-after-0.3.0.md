@@ -26,7 +26,7 @@ The readers found these faults:
 | rollback_to_previous_release, feed_upgrade_check, retry_history_check, upgraded_cursors_restore_check, history_with_definition_changes, hard_bounds_undercount_during_upgrade, released_coordinator_fails_concurrent_changes | Roll from 0.3.0 to level 3, with the same checks. |
 | restore_at_level_1_doubles_retry, first_release_accepts_newer_backup, green_with_cut_between_followers | Same checks after the migration to level 2. |
 | mixed_health_claims_expiry_is_disabled | Asserts that the rolling upgrade is refused, then makes the same check after a full stop. |
-| released_backup_lacks_mapping_history, j16_released_backup_loses_values, released_backups_redirect_alias, released_command_omits_events | Accept only a refusal that changes nothing, follow its advice (a rollover in the first two), and keep the final assertion. |
+| released_backup_lacks_mapping_history, released_backup_loses_values, released_backups_redirect_alias, released_command_omits_events | Accept only a refusal that changes nothing, follow its advice (a rollover in the first two), and keep the final assertion. |
 | released_backup_lacks_alias_history | Expects 422 instead of the original response; still no second write or event. |
 | level_1_restore_unbinds_upgraded_consumer | 0.1.0 now takes the level-1 backup; same assertion. |
 | experiments/rolling-upgrade.sh | Runs the new release's `verify`, because that of 0.3.0 counts the intended 409 for undated keys as a violation. Same steps, rate and seed. |
@@ -58,7 +58,7 @@ The readers found these faults:
 | AliasSwitchTest.keyThatPredatesADeletion... | Its third row asserted history-4 (200). It expects 422, before and after the creation. |
 | RestoreTest, two tests of switch times | The field is gone. One test checks that the merged history lists the former index once. |
 | DerivedIdTest | Level 1 cannot run. Header keys derive the same ids, and a test command sets the migration's mark. attemptsThatRaceWithTheRaise... is deleted: no raise from level 1 exists. |
-| history/history_load.py | Only after a partial resend of a request, `earlier_result` is checked as that attempt's response. |
+| support/history_load.py | Only after a partial resend of a request, `earlier_result` is checked as that attempt's response. |
 | retries/alias_switch_check.py | Exact under 0.3.0 alone and under this build alone. While both run (and after the rollback), only an outcome of another name allows replay, skip or 422. |
 | retries/: dual_write_* (many aliases, second switch), restore_redates_*, retry_doubles_after_{alias_rollback,clock_correction,second_alias_moves}, stale_node_*, switch_during_restore_* | Expect the ambiguous 422 and an unchanged document, or follow it with a second key that must be applied. |
 | j02, j03, noop_reveals_* | Expect the 422 with the result, the 409, and equal answers. |
@@ -74,8 +74,8 @@ The readers found these faults:
 - RestoreIT: two cursorless reads send `replay` first and expect the same events; the edited sink is still refused, with another message.
 - UpgradeIT.appendsTheBacklog...: follows the raise; for level-1 data it asserts the refusal, adopts, and expects the same events.
 - ClockErrorTest.soleNodeExpiresByAForward...: the live document must now outlast 11 minutes and a restart (was 9 minutes), and expire after the confirmation.
-- Scripts: the Python sinks store tokens. restore_repeats_committed_events, j06_second_restore_repeats_events and first_level_cursor_with_unavailable_range assert the refusal and keep their counts.
-- restore_history_check, procedure_history_check and upgraded_cursors_restore_check send `adopt` after each restore (their faults elect leaders after the backup; restore_history_check timed out without it), and the last also waits until the level can be raised. restored_cursors_check, j06_restore_drops_undelivered_events and writer_blocks_replacement_by_restore send `replay` for a client without a cursor. restored_cursors_check also adopts a later epoch when asked. All keep their exactly-once checks, seeds and limits.
+- Scripts: the Python sinks store tokens. restore_repeats_committed_events, second_restore_repeats_events and first_level_cursor_with_unavailable_range assert the refusal and keep their counts.
+- restore_history_check, procedure_history_check and upgraded_cursors_restore_check send `adopt` after each restore (their faults elect leaders after the backup; restore_history_check timed out without it), and the last also waits until the level can be raised. restored_cursors_check, restore_drops_undelivered_events and writer_blocks_replacement_by_restore send `replay` for a client without a cursor. restored_cursors_check also adopts a later epoch when asked. All keep their exactly-once checks, seeds and limits.
 
 ## Search
 
@@ -83,7 +83,7 @@ The readers found these faults:
 - StorefrontIT: `firstScrollIdAdvances...` and `scrollEndsOnlyIf...` became `secondUseOfFirstScrollIdIsRefusedOnEveryConnection` (400 on the same connection too, which was allowed an empty page) and `emptySecondPageOfScrollCanBeRetried`.
 - first_id_loop_fails_on_two_pages.py and scroll_through_rolling_upgrade.py assert the refusal; the latter follows the latest id in both orders of old and new coordinator.
 - conformance.yml: four OpenSearch scroll cases that loop on the first id are now "unsupported" (passed 281 -> 277); the rollover pattern no longer allows `dry_run`.
-- RankingTest.pagesOfARescoreThatLowersScores... and j19_rescored_pages_repeat_hits.py: their cases assert the 400; a new test requires equal order for changing sizes in all five modes.
+- RankingTest.pagesOfARescoreThatLowersScores... and rescored_pages_repeat_hits.py: their cases assert the 400; a new test requires equal order for changing sizes in all five modes.
 - TaskTest.rolloverKeepsTheMappingsThatItOmits: the omitted `norms: false` is now expected to stay.
 - Level 1 removed: two `...AtLevel1` cases of AggregationExamplesTest, the level-1 run of SearchOverloadTest; SearchServiceTest names the level-2 fetch RPC. LinearAnalysisTest uses the version-2 `unique`.
 
@@ -103,7 +103,7 @@ The readers found these faults:
 - RolloverFieldTypeTest.fieldsWithIntegersAndFractionsKeepTheirTypes: same seeds and workload; instead of only 200s, each write must get 400 exactly if it has a fraction and its field is a long.
 - IndexSchemaTest.mapsNewFieldsByTemplateOrFirstValue: compares after removing the hidden marker.
 - Scripts load_{bypasses_date*,bypasses_template*,converts_*,leaves_*,maps_*,rounds_*,truncates_*,indexes_*}: accept a refusal only with an empty index, repeat the load with its proposal, and keep their final assertions. load_resume_{misreads_dates*,rejects_saved*,doubles_rows_with_dynamic_templates} and load_needs_admin_role_beside_template first require the refusal and apply the proposal. load_resume_{ignores_rollover,sends_numbers*} follow the stop with --restart. load_resume_ignores_new_mapping asserts the refusal for the strict index, then interrupts the load under dynamic: false.
-- writes/rollover_changes_dynamic_field_type.py: same workload; a bulk item may now fail, but only with the refusal of a fraction.
+- tasks/rollover_changes_dynamic_field_type.py: same workload; a bulk item may now fail, but only with the refusal of a fraction.
 
 ## Relay and credentials
 
@@ -115,4 +115,4 @@ The readers found these faults:
 - relay_loses_events_after_lost_commit_marker.py arms its kill before the broker restarts, since the relay now repairs without a further edit.
 - relay_needs_undocumented_permission.py also expects the refusal without Read.
 - deleted_cursor_with_deposed_leader_repeats_events.py kills at the commit of events instead of any record (the probe record comes first).
-- j38_isolated_node_accepts_deleted_user.py: health may answer, without names or problems.
+- isolated_node_accepts_deleted_user.py: health may answer, without names or problems.

@@ -420,7 +420,7 @@ Each verdict is from a model that had not written the change.
 | Test | Change |
 |---|---|
 | `ScoreRoundingTest` | It asserted that Lucene's scores depend on segments, and now asserts that they do not. |
-| `j15_expansions_differ_from_opensearch.py` | It required answers that [differ within OpenSearch itself](bugs/J15-expansions-differ.md), so no server could pass. It now merges OpenSearch's segments, and compares only the ids of two fuzzy words. `j15_fuzzy_scores_change_at_restart.py` and `SharedFuzzyTermTest` check those scores. |
+| `expansions_differ_from_opensearch.py` | It required answers that [differ within OpenSearch itself](bugs/J15-expansions-differ.md), so no server could pass. It now merges OpenSearch's segments, and compares only the ids of two fuzzy words. `fuzzy_scores_change_at_restart.py` and `SharedFuzzyTermTest` check those scores. |
 
 ## retries-8
 
@@ -440,7 +440,7 @@ Each verdict is from a model that had not written the change.
 |---|---|---|
 | `consumer_history_check.py` | It required a snapshot's copy to be a document's first event. F12 orders it only before edits, as `SnapshotChecker` and `history_checker.py` do. | Copies of a rollover or split may precede it, if they have its version and source. `consumer_checker_self_test.py` forces that order on a real node; the feed passes, and nine planted corruptions each fail. |
 | `history_with_resource_faults.py` | Its default faults included `wipe` and `old_disk`, which deleted a mount point. | They empty and refill the tmpfs. Runs with each fault passed. |
-| `j29_lagging_full_voter_stops_reads.py` | It read one document. A shard whose leader keeps running still serves reads, as one did in a rerun. | It stops a leader, and reads 16 documents. |
+| `lagging_full_voter_stops_reads.py` | It read one document. A shard whose leader keeps running still serves reads, as one did in a rerun. | It stops a leader, and reads 16 documents. |
 | `slow_filters_delay_filtered_bulk.py` | On a fast machine, its 24 reads ended in about the 12 s that it allows. | It sends 72, of which 55 were late. |
 
 ## Second reading of the late changes
@@ -451,7 +451,7 @@ A model that had written none of them read these.
 |---|---|
 | The rollback check is secured, and adds copies and a backup (4b5bf0f4). | Stricter, with every earlier check. Only two nodes now keep their disk throughout, and it no longer mixes unsecured releases. |
 | `skip_sink_event` removes a later event (3691c5f3). | **Insufficient.** It missed again on a new record: the removed event's write overlapped the consumer's creation, so the checker was right. It now removes the first event whose write started after the creation, which is detected. |
-| `moved_and_trusted_node_returns.py` accepts a 409 (07b7f193, d7e750b7). | Accepted. A refusal must acknowledge no write, and `j09_trusted_copy_and_original_both_run.py` runs the former steps with one more checked write. |
+| `moved_and_trusted_node_returns.py` accepts a 409 (07b7f193, d7e750b7). | Accepted. A refusal must acknowledge no write, and `trusted_copy_and_original_both_run.py` runs the former steps with one more checked write. |
 | `SearchQueueTest` fills the queue to 32 (89a62977). | Accepted. The old case required J32. A queue of one must still shed after 15 s. |
 | `DiskFaultTest` (cf8c11c6 to 729bfb84). | As strict. One workload changed, because the quota limits a shard's entries; it must still fill the write-ahead log. `followerBeyondItsQuotaIsOfferedACopy` checks the offer alone. |
 | The pattern of limits-21 accepts 503 (7e6dc71a). | **Too wide:** any unavailable shard matched. The script now reports the error's reason, which named the search threads. The bug has since been fixed. |

@@ -12,7 +12,7 @@ versions of deleted ids.
 | Refuse undated keys | Breaks every client with such keys, although its retries within the retention are safe. |
 
 A UUIDv7 escapes the argument, because one watermark stands for all earlier keys. The Java client, the loader and the hooks generate them.
-`j10_retry_after_retention_writes_again.py` is an expected failure.
+`retry_after_retention_writes_again.py` is an expected failure.
 
 ## Outcome in 0.4.0
 

@@ -1,6 +1,6 @@
 # J11: an official client without a hook resends a keyless write
 
-Known from the documentation's own limits, and shown by `j11_official_client_resends_keyless_write.py`. **Open**: no fix is possible in the server.
+Known from the documentation's own limits, and shown by `official_client_resends_keyless_write.py`. **Open**: no fix is possible in the server.
 
 The resend has the same method, path, headers and body as a second call, and arrives on a new connection, perhaps at another node.
 In the script a proxy loses the response, so the node has even delivered its answer. The node sees the same requests for one call and

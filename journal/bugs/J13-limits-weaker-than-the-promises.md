@@ -14,7 +14,7 @@ The test is `KafkaRelayIT.usesAddedPartitionsOnlyWhenTheirCountIsPassed`. It cos
 A shard with a majority must take writes without the metadata group. Its nodes receive the same messages, none, whether that group is down or has
 deleted the index beyond a partition. They must therefore acknowledge in both cases. A lease would end that, but also end writes during every outage of
 the metadata group. The only other safe answer is to wait, which is the default; the override needs `accept_data_loss=true`.
-Nothing was built. `j13_overridden_fence_loses_writes.py` is an expected failure.
+Nothing was built. `overridden_fence_loses_writes.py` is an expected failure.
 
 ## Open: a sink is restored from before the retained history
 

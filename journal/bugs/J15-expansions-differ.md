@@ -13,7 +13,7 @@ rejected without building it: that changes the scores of an exact and a fuzzy `m
 
 **Wrong turn.** The first draft rewrote each query twice, which is exponential in the depth of `function_score`. That was noticed before it ran.
 
-**Tests.** `SharedFuzzyTermTest` and `j15_fuzzy_scores_change_at_restart.py` fail without the fix.
+**Tests.** `SharedFuzzyTermTest` and `fuzzy_scores_change_at_restart.py` fail without the fix.
 
 **Cost.** Each pass copies the Boolean queries. That was not timed.
 

@@ -16,7 +16,7 @@ The mapping history of [operations-10](operations-10-restore-ignores-mapping-his
 
 ## Test
 
-The tests of operations-10, and the reproduction `j16_later_mapping_loses_values.py`.
+The tests of operations-10, and the reproduction `later_mapping_loses_values.py`.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 **Found by** the designs of [tie-breaking](../search-tie-break.md) and [ranking](../ranking.md). **Fixed for `rescore`.**
 
 **`rescore`.** A stage that lowers scores lets hits from beyond its window overtake those of the first page. OpenSearch 3.5 returns the same
-repeated pages for the request of `j19_rescored_pages_repeat_hits.py`. So no order gives both consistent pages and OpenSearch's answer.
+repeated pages for the request of `rescored_pages_repeat_hits.py`. So no order gives both consistent pages and OpenSearch's answer.
 The cause was that a stage sorted the first `from + size` hits, so each page had another order.
 
 It now sorts the first `max(window_size, size)`. The first page is unchanged, and pages of one size are parts of one order. The coordinator merges by the heads of the
@@ -11,7 +11,7 @@ nodes' lists, which keeps that property. Sorting only the window would also cove
 The cost is that later pages differ from OpenSearch's, and need not descend by score. `RankingTest.pagesOfARescoreThatLowersScoresHaveEachHitOnce` fails without the fix.
 
 **Replicas, still open.** Term statistics are per node, and include deleted documents until a merge. A query is already routed to one row, but
-`j19_merge_between_pages_repeats_hits.py`, an expected failure, repeats hits on a sole node without a write between the pages. So neither routing nor a further
+`merge_between_pages_repeats_hits.py`, an expected failure, repeats hits on a sole node without a write between the pages. So neither routing nor a further
 round for shared statistics can fix it. Statistics of live documents could, but would change scores from OpenSearch's and read every posting of a term; that was not built.
 A point in time does not have the problem.
 
@@ -28,7 +28,7 @@ and they need no limit. With `multiply`, `avg` or `min`, a later page that ends 
 
 The cost: pages of one size beyond the window were consistent, and are refused too, because a request does not tell the size of the first page.
 
-**Merges, compared with OpenSearch 3.5.** With the documents of `j19_merge_between_pages_repeats_hits.py`, one shard and no replica, its first page had the ids 8 to 12 with the score 1.992,
+**Merges, compared with OpenSearch 3.5.** With the documents of `merge_between_pages_repeats_hits.py`, one shard and no replica, its first page had the ids 8 to 12 with the score 1.992,
 and its second 3 to 7 with 1.870. After a flush and a forced merge, 3 to 7 scored 2.066, and the second page had 8 to 12. The index had a retention lease period of 0, and the merge came 70 s after the deletions, so that it could drop them.
 A request carries no record of the statistics of the previous page, so only a point in time can keep them. Replicas merge independently, which is the same cause; that case was not run on OpenSearch. This is a documented limit.
 

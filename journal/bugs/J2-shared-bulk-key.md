@@ -30,7 +30,7 @@ Accepting that case is a choice in favour of the documented retry of an item. In
 
 ## Test
 
-`j02_shared_bulk_key_drops_write.py` expects the refusal.
+`shared_bulk_key_drops_write.py` expects the refusal.
 
 ## Outcome in 0.4.0
 

@@ -1,7 +1,7 @@
 # J20: the feed repeats versions
 
 Known from the reviews in [write-hazards.md](../write-hazards.md) and [backup.md](../backup.md). **Open.** Nothing was built, because each fix breaks another promise.
-No event is lost, doubled or reordered, and `seq_no` rises in both cases. `j20_relisting_repeats_external_version.py` is an expected failure.
+No event is lost, doubled or reordered, and `seq_no` rises in both cases. `relisting_repeats_external_version.py` is an expected failure.
 
 ## An external version after an expiry
 

@@ -4,7 +4,7 @@
 
 | Case | Result |
 |---|---|
-| `_shards.total` of a write was 2 with three voters | **Fixed.** `LeaderLog` reported `number_of_replicas` plus one, and now reports the voters if they are more. `j22_shards_total_omits_third_voter.py` failed before, and stays in CI. |
+| `_shards.total` of a write was 2 with three voters | **Fixed.** `LeaderLog` reported `number_of_replicas` plus one, and now reports the voters if they are more. `shards_total_omits_third_voter.py` failed before, and stays in CI. |
 | `YYYY` alone reads 2020 as 2019-12-30 | **Open.** That is the start of the week-based year, and OpenSearch 3.5 gives the same date. Another reading would make queries miss the documents that are already indexed. |
 | `NOW` may be cached | **No bug**, by the code: `DateFormat` accepts only `now`, which `ClockUse` recognises. |
 | A 429 for a search of many indices that can never fit | **Fixed.** Each of its queries had an account of its own, and counted the others as other requests. `MemoryPool.forRequest` adds them up, and answers 413 (`MemoryPoolTest`). On three idle nodes, eight of eight such searches then got 413. A search near the limit can get it although other timing would have fit. |

@@ -16,4 +16,4 @@ An index that is created while one of three nodes is down has two voters. If one
 The survivor must not continue alone; [two-voters](../two-voters.md#a-destroyed-machine) shows that one old disk would then lose writes. It also has the two ways to avoid such shards. Refusing the creation
 would make every outage of one node block new indices. Making the absent node a voter would stall the shard at any reboot until that node returns. Neither was built.
 
-`j26_two_voter_index_stalls.py` is an expected failure.
+`two_voter_index_stalls.py` is an expected failure.

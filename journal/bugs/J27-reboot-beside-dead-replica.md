@@ -8,4 +8,4 @@ an acknowledged write to the fault of one disk. Only A, or an operator who knows
 
 The [fingerprint](identity-1-trusted-copy.md) proves that a directory is a copy, but not that it is none, so it cannot end the wait.
 
-`j27_reboot_beside_dead_replica_stalls.py` is an expected failure.
+`reboot_beside_dead_replica_stalls.py` is an expected failure.

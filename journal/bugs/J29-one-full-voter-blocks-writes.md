@@ -18,11 +18,11 @@ with a backlog (`DiskFaultTest.fullDiskRefusesWritesUntilTheConsumerCatchesUpOrI
 **A regression of the fix.** On real processes, 600 MiB of new documents filled one voter, and deleting their index then freed nothing
 in 180 s. Its checkpoints failed, entries had filled the write-ahead log, and a deletion needs a frame. A follower without usable space
 now takes no entries into the last eighth of that log (`DiskFaultTest.voterThatTheMajorityHasFilledStillDeletesAnIndex`,
-`core/completely_full_voter_recovers.py --delete`). A full ring probably also caused the failed attempt, but this does not cure that:
+`disks/completely_full_voter_recovers.py --delete`). A full ring probably also caused the failed attempt, but this does not cure that:
 a follower learns of a consumer's progress only from entries.
 
 **Tests.** `DiskFaultTest.oneFullDiskStopsNoWrite` and `fullVoterThatTheMajorityNeedsRefusesWrites`,
-`DrainTest.drainCompletesWhileTheDiskOfOneVoterIsFull`, and `core/j29_one_full_voter_blocks_writes.py`.
+`DrainTest.drainCompletesWhileTheDiskOfOneVoterIsFull`, and `disks/one_full_voter_blocks_writes.py`.
 `fullDiskErrorOmitsAConsumerThatHoldsASmallLog` required the bug; it now fills two disks, with the same assertions.
 `fullDiskRefusesWritesUntilTheConsumerCatchesUpOrIsDeleted` awaited green after a restart on a full disk, which held only until the leader
 learned of that disk. It now awaits three started replicas and requires yellow. The scripts `hung_follower_*`, `rollover_pins_*`,
@@ -31,14 +31,14 @@ learned of that disk. It now awaits three started replicas and requires yellow. 
 **Cost.** New documents can now take all usable space of the one disk, and its replicas then [lag](cluster-7-majority-fills-a-voter.md) until space is freed. If the leaders have trimmed their logs
 by then, each replica needs room for a copy.
 
-**Also open.** A start without a reserve exits (`core/j29_start_without_reserve_exits.py`). A replica that failed an fsync now
+**Also open.** A start without a reserve exits (`disks/start_without_reserve_exits.py`). A replica that failed an fsync now
 [reopens after 30 s](identity-7-store-keeps-io-error.md).
 
 ## A backlog beside one full voter
 
 The exception for a backlog is gone: only the space of a majority decides. The earlier attempt had failed because the full voter never
 dropped its log. Since then it has got a quota, drops a log that keeps its copy from fitting, and is
-[offered that copy reliably](cluster-12-full-follower-keeps-released-log.md). `core/j29_full_voter_with_backlog_blocks_writes.py` passes.
+[offered that copy reliably](cluster-12-full-follower-keeps-released-log.md). `disks/full_voter_with_backlog_blocks_writes.py` passes.
 `DiskFaultTest.backlogFillsOneVoterWhichRecoversUnderSteadyWrites` follows the whole cycle. Its first version failed although the log was
 freed: the outcomes of 1,800 keys filled the simulated disk, so it now writes 300 larger documents.
 

@@ -31,7 +31,7 @@ That is worse than the bug.
 
 ## Test
 
-`j03_retry_after_former_index_deletion.py` expects the 409.
+`retry_after_former_index_deletion.py` expects the 409.
 
 ## Outcome in 0.4.0
 

@@ -1,6 +1,6 @@
 # J35: mappings had no memory budget
 
-**Found by** a review; see [review-findings.md](../review-findings.md). `j35_mappings_exhaust_heap.py` ended a node with indices of 900 KB of mappings each.
+**Found by** a review; see [review-findings.md](../review-findings.md). `mappings_exhaust_heap.py` ended a node with indices of 900 KB of mappings each.
 
 **Cause.** Every node keeps all definitions, several times over, and nothing bounded their sum.
 
@@ -19,7 +19,7 @@ cached, so searches with a short timeout still complete the entry between them.
 
 | Suspicion | Result | Test |
 |---|---|---|
-| Compiled synonyms | Real: one `_analyze` with a rule of 10,000 words ended a node of 596f9e9, because n words make n² pairs. The pairs of new settings and of `_analyze` are now counted. | `AnalysisBudgetTest`, `j35_synonyms_exhaust_heap.py` |
+| Compiled synonyms | Real: one `_analyze` with a rule of 10,000 words ended a node of 596f9e9, because n words make n² pairs. The pairs of new settings and of `_analyze` are now counted. | `AnalysisBudgetTest`, `synonyms_exhaust_heap.py` |
 | `SetKey.QueryMatches` | A `nested` query weighed 1 KiB whatever it held. `QuerySizeVisitor` adds its clauses; Lucene's estimator does not enter a join. | `QuerySizeVisitorTest` |
 | Indexing buffers | Each could take 1/128 of the heap. `BufferBudget` makes a replica flush after a batch that exceeds 16 buffers in total. Dividing the total among open indices was rejected: idle ones would shrink a busy one's buffer. | `LuceneSearchIndexStoreTest` |
 | Analysis in a rollover | Its validation, which precedes the build, now has each document's budget. | `AnalysisLimitTest` |

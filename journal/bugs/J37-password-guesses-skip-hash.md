@@ -36,4 +36,4 @@ guess, so serving one serves the other. Every request with a password now takes 
   a node hashes. Some must be refused or wait without a bound. More slots would only pass a test with fewer connections than slots,
   and refusing unknown names without a hash would reveal which users exist.
 
-`j37_wrong_passwords_refuse_first_login.py` shows the remaining case, and is an expected failure.
+`wrong_passwords_refuse_first_login.py` shows the remaining case, and is an expected failure.

@@ -25,7 +25,7 @@ whether or not the key was deleted, so no implementation keeps both promises. Mo
 ## Test
 
 `StaleNodeTest.confirmsItsCredentialsByAShardOnlyIfNoneHasChanged`, `FenceIT.isolatedNodeServesItsOwnStateOnlyToAConfiguredKey`.
-`leads/j38_isolated_node_accepts_deleted_user.py` remains an expected failure for health.
+`security/isolated_node_accepts_deleted_user.py` remains an expected failure for health.
 
 ## Cost and limits
 

@@ -10,7 +10,7 @@ Release 0.1.0 keeps no history of aliases in the cluster state, and no requested
 | The alias names B. K writes L to A by its own name. | The second half of a dual write, which must be applied. |
 
 Looking the key up in every other index would fix the first and lose an acknowledged write in the second. The metadata log tells them apart
-only until it is compacted. The case ends one retention after the switch. `j40_upgrade_forgets_alias_switch.py` is an expected failure.
+only until it is compacted. The case ends one retention after the switch. `upgrade_forgets_alias_switch.py` is an expected failure.
 
 ## Outcome in 0.4.0
 
@@ -19,7 +19,7 @@ cannot read a clock: it sets the highest floor, and the metadata leader then log
 would also refuse the edits that clients of plain indices queued during the stop. The floor does not distinguish 0.2.0 from 0.1.0.
 
 An undated key remains exposed until the retention after the switch ends; refusing all of them failed in [J3](J3-undated-key-after-deletion.md).
-`DerivedIdTest` and `j40_upgrade_doubles_dated_key.py` test the refusal.
+`DerivedIdTest` and `upgrade_doubles_dated_key.py` test the refusal.
 
 ### The floor in backups
 

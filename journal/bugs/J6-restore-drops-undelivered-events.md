@@ -1,6 +1,6 @@
 # J6: a restore dropped the events that a consumer had not received
 
-Known from the design in [backup.md](../backup.md). `j06_restore_drops_undelivered_events.py` showed it: after a restore, a consumer
+Known from the design in [backup.md](../backup.md). `restore_drops_undelivered_events.py` showed it: after a restore, a consumer
 that had lagged by 10 events was `running` and `caught_up` with none of them.
 
 ## Cause
@@ -66,7 +66,7 @@ It ran on real processes, with the queue:
 
 | Case | Prototype | Without it |
 |---|---|---|
-| `j06_second_restore_repeats_events.py` | 10 events of 10 writes | 20 |
+| `second_restore_repeats_events.py` | 10 events of 10 writes | 20 |
 | Two clusters with 2 and 5 shards deliver a backup of 3 shards at once | 100 of 100, each once | Not run |
 | One restore; the queue loses its data directly after the first events | 100 of 100 | 100 of 100 |
 | One restore; the queue loses its data directly before the consumer's own cursor moves | **0 of 100, `running` without lag** | 100 of 100 |

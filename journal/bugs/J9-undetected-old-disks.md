@@ -61,7 +61,7 @@ Three cases remain. In each, every running node sees exactly what it sees in a h
 
 | Case | Equal to |
 |---|---|
-| A volume snapshot is restored, the machine reboots, and the operator runs `trust-disk` | The same without the restoration. `j09_trusted_old_disk_loses_writes.py` now shows this case, by keeping the fingerprint's inode; `--file-copy` is its former case. |
+| A volume snapshot is restored, the machine reboots, and the operator runs `trust-disk` | The same without the restoration. `trusted_old_disk_loses_writes.py` now shows this case, by keeping the fingerprint's inode; `--file-copy` is its former case. |
 | An old disk knows no running peer, and none reaches it | A single node that reboots, or is restored on purpose |
 | A memory snapshot of the latest run | A pause; see above |
 

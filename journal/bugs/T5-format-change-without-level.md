@@ -6,7 +6,7 @@ run of `experiments/rolling-upgrade.sh` would have shown it.
 A list of the format versions of level 1 was considered. It would miss the likeliest mistake, a new JSON field or command without
 any new version.
 
-`operations/rollback_to_previous_release.py` now runs in CI. It builds release 0.2.0 from the Git history, upgrades three nodes one
+`upgrade/rollback_to_previous_release.py` now runs in CI. It builds release 0.2.0 from the Git history, upgrades three nodes one
 at a time and rolls them back, with writes, feeds, expiry and the three tasks in each mix. It takes about 80 s, beside the other scripts.
 
 It caught a planted bug: with `LeaderLog` logging its epoch at level 1, the node of 0.2.0 exited, and health never became green.

@@ -5,5 +5,5 @@ Found by a model tester of the loader, on real processes; see [its findings](../
 - **Symptom.** `20240115` is mapped as a date during an interruption, and the remaining rows are in 1970.
 - **Cause.** That of clients-90: the checkpoint fixes the column types.
 - **Fix.** The attempt for clients-90 was undone.
-- **Test.** `clients/load_resume_sends_numbers_to_new_date_field.py` is expected to fail.
+- **Test.** `load/load_resume_sends_numbers_to_new_date_field.py` is expected to fail.
 - **Outcome.** See [the redesign](../load-types.md). The resumed load now stops. Test: `NewFieldsTest.onlyAnotherTypeChangesTheColumnTypes`.

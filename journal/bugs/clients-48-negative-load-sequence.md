@@ -16,7 +16,7 @@ A new load has a sequence of at least 1.
 
 ## Test
 
-`clients/load_gives_new_checkpoints_negative_sequences.py`, which needs 0.2.0. `LoadIdentityIT.aLoadAfterALegacyOneStaysTheLatestIfTheFileTimesChange` does not.
+`load/load_gives_new_checkpoints_negative_sequences.py`, which needs 0.2.0. `LoadIdentityIT.aLoadAfterALegacyOneStaysTheLatestIfTheFileTimesChange` does not.
 
 ## Cost and limits
 

@@ -5,5 +5,5 @@ Found by the model testers of the clients and of the operator's tools. The fix o
 - **Symptom.** The client's database returned to that cursor after a later commit. The read had 0 of 200 retained events, with `caught_up`.
 - **Cause.** A former cursor has no position in the new feed, and a missing position stood for the committed one.
 - **Fix.** In a cursor that continues a former one, it stands for the consumer's start. If that is trimmed, the read gets a 410.
-- **Tests.** `PullDeliveryTest.cursorOfAFormerFeedIsRepeatableAfterACommit`, and `operations/former_cursor_skips_to_committed_position.py`.
+- **Tests.** `PullDeliveryTest.cursorOfAFormerFeedIsRepeatableAfterACommit`, and `backup/former_cursor_skips_to_committed_position.py`.
 - **Cost.** None.

@@ -7,5 +7,5 @@ Found by a model tester of the clients. The fix of operations-17 caused it.
 - **Fix.** Such a consumer refuses a sink that lacks its former feeds. Its snapshot is `delivering` until the sink has shown them.
 - **Rejected on paper.** A new snapshot by itself: it would also need to replace the restored events, which precede its copies. Creating the consumer again does that.
 - **Tests.** `RestoredConsumerTest.newSinkIsRefusedIfItLacksTheSnapshot`, `RestoreIT.snapshotIsCompletedOnlyForTheSinkThatHasItsCopies`, and
-  `operations/restored_snapshot_is_completed_in_empty_sink.py`.
+  `backup/restored_snapshot_is_completed_in_empty_sink.py`.
 - **Cost.** The snapshot is also `delivering` until the consumer is resumed. That caused [feed-24](feed-24-backup-loses-snapshot-start.md).

@@ -27,7 +27,7 @@ Found by a model tester of the clients.
 ## Below feature level 2
 
 The skip remains until the level rises. Nodes of 0.2.0 must decode every cursor, and theirs has no field for an id. Without one, a gap that is used for the first
-time equals one that is used again, so only the options in the table are left. `feed/first_level_cursor_with_unavailable_range.py` is expected to fail.
+time equals one that is used again, so only the options in the table are left. `upgrade/first_level_cursor_with_unavailable_range.py` is expected to fail.
 
 ## Outcome
 

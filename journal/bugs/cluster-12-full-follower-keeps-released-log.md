@@ -7,12 +7,12 @@ follower kept 876 MiB of its backlog.
 
 **Fix.** It answers appends without entries truthfully. If the leader then sends entries again, it pauses that for 10 s.
 
-**Tests.** `DiskFaultTest.followerBeyondItsQuotaIsOfferedACopy` and `core/lagging_full_follower_keeps_released_log.py`.
+**Tests.** `DiskFaultTest.followerBeyondItsQuotaIsOfferedACopy` and `disks/lagging_full_follower_keeps_released_log.py`.
 
 **Cost.** While a leader retains what such a follower lacks, it sends up to 8 MiB in vain every 10 s.
 
 **Remaining case.** At 1,000 writes a second over links with 2 ms of latency, the follower kept its log until the writes stopped, probably because
-every append had entries. At up to 637 a second it did not. No fix was tried; `core/steady_writes_keep_released_log_on_full_follower.py` is expected to fail.
+every append had entries. At up to 637 a second it did not. No fix was tried; `disks/steady_writes_keep_released_log_on_full_follower.py` is expected to fail.
 That script first failed in its set-up, because its proxy dropped delayed bytes when a connection closed.
 
 ## The second fix

@@ -14,7 +14,7 @@ nothing without it for a second, the quota is renewed: client writes are then re
 | The leader withholds the entries while a majority has space; on paper | The catch-up would fill the disk once the second node stopped. |
 | Undo J29 | One full disk would again stop all writes, whereas what remains here takes two faults. |
 
-**Tests.** `DiskFaultTest.writesToOneIndexLeaveAFullVoterAvailableForOthers` and `core/filled_voter_stops_reads_during_restart.py`.
+**Tests.** `DiskFaultTest.writesToOneIndexLeaveAFullVoterAvailableForOthers` and `disks/filled_voter_stops_reads_during_restart.py`.
 `voterThatTheMajorityHasFilledStillDeletesAnIndex` now writes to eight shards, so that it still fills the write-ahead log.
 
 **What remains.** A shard that has written past its full voter has two current replicas. If one stops, that shard serves no reads until it

@@ -6,6 +6,6 @@ Found by a model tester of the fix of [history-9](history-9-one-cut-link.md). A 
 
 **Fix.** Such an answer has the address that the process publishes.
 
-**Tests.** `IdentityAdmissionTest.holderThatAnswersOnlyThroughATunnelKeepsItsName` and `history/duplicate_name_supersedes_tunneled_node.py`.
+**Tests.** `IdentityAdmissionTest.holderThatAnswersOnlyThroughATunnelKeepsItsName` and `identity/duplicate_name_supersedes_tunneled_node.py`.
 
 **Cost.** None.

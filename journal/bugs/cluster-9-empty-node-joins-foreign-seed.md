@@ -22,7 +22,7 @@ once every seed has answered, and gets a 409 in a tie.
 ## Test
 
 Three cases of `SeedPollerTest` fail without the first fix, and four without that of the bootstrap.
-`operations/empty_node_joins_foreign_seed.py` is the first case.
+`identity/empty_node_joins_foreign_seed.py` is the first case.
 
 ## Cost and limits
 

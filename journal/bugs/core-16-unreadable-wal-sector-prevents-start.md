@@ -10,6 +10,6 @@ complete, or if no unreadable sector is where the next frame would be. After its
 fails with the file, the offset and the steps for a rebuild. Treating every such sector as damage was considered and not built: a
 transient error would discard the last writes of a sole replica.
 
-**Tests.** `LogDamageTest.unreadableUnusedSectorIsOverwritten` and `unreadableFramePreventsTheStart`; `core/unreadable_wal_sector_prevents_start.py`.
+**Tests.** `LogDamageTest.unreadableUnusedSectorIsOverwritten` and `unreadableFramePreventsTheStart`; `disks/unreadable_wal_sector_prevents_start.py`.
 
 **Cost.** None without read errors. After a reboot, an unreadable sector at offset 0 or right after the last frame still prevents the start.

@@ -17,7 +17,7 @@ The check runs on the background pool, and only after the field, the mappings or
 
 ## Test
 
-`core/expiry_parses_mapping_history_on_event_loop.py`: no election, and no write over 0.1 s. There is no Java test, because work takes no
+`expiry/expiry_parses_mapping_history_on_event_loop.py`: no election, and no write over 0.1 s. There is no Java test, because work takes no
 time in the simulator.
 
 ## Cost and limits

@@ -14,7 +14,7 @@ follower has stored nothing for ten election timeouts. A leader whose entries ne
 | Send every heartbeat on another lane | A heartbeat names the last entry sent. One that overtakes it is rejected, and the entry is sent again. |
 | Smaller entries | One large document has the same effect. |
 
-**Tests.** `SlowLinkTest` and `core/large_entry_on_slow_link_causes_elections.py`.
+**Tests.** `SlowLinkTest` and `replication/large_entry_on_slow_link_causes_elections.py`.
 
 **Cost and limits.** If only the replication connections of a leader fail, its replacement takes 5.5 s instead of 0.5 s. One message that
 needs over 5 s still causes an election. Writes of other groups still wait behind the transfer.
@@ -29,4 +29,4 @@ ignores them once no append has come for 5 s and the transport has read no bytes
 | A limit that grows with the bytes in flight | It guesses the link's speed, and other groups on the connection do not know those bytes. |
 | The sender's progress on its socket | Kernel buffers hide several seconds at 1 MB/s. |
 
-`core/large_entry_on_slowest_link_causes_elections.py` passes at 8 Mbit/s, and `SlowLinkTest` has a transfer of 9 s. Writes of other groups still wait behind the transfer.
+`replication/large_entry_on_slowest_link_causes_elections.py` passes at 8 Mbit/s, and `SlowLinkTest` has a transfer of 9 s. Writes of other groups still wait behind the transfer.

@@ -21,7 +21,7 @@ Replacing an old view regardless was rejected on paper, because it would make wr
 
 ## Test
 
-`RocksDocumentStoreTest.snapshotDoesNotRetainALaterPartition` fails without the fix. `history/disabled_refresh_retains_outcomes.py` is the
+`RocksDocumentStoreTest.snapshotDoesNotRetainALaterPartition` fails without the fix. `retries/disabled_refresh_retains_outcomes.py` is the
 first case.
 
 ## Cost and limits

@@ -18,7 +18,7 @@ A batch of proposals was mapped onto each generation separately, so one could ac
 ## Test
 
 `RolloverFieldTypeTest.refusedDocumentAddsNoFieldToThePendingGeneration` fails without the fix.
-`writes/rejected_document_maps_field_in_rollover.py` is the first case.
+`tasks/rejected_document_maps_field_in_rollover.py` is the first case.
 
 ## Cost and limits
 

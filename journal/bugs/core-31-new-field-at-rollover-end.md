@@ -16,7 +16,7 @@ A proposal for the old generation failed once that generation had ended, and `Wr
 
 ## Test
 
-`MappingChangeTest.failedProposalForAnEndedGenerationRefusesNoWrite` fails without the fix. `writes/new_field_refused_at_rollover_switch.py`
+`MappingChangeTest.failedProposalForAnEndedGenerationRefusesNoWrite` fails without the fix. `tasks/new_field_refused_at_rollover_switch.py`
 is the first case.
 
 ## Cost and limits

@@ -10,7 +10,7 @@ Found by a model tester of the core, on real processes.
   4 searches still failed, against 1 and at least 6 in two runs without it. It was discarded.
 - **Rejected on paper.** Counting unsearchable children against the split limit of `ReshardRunner`: a few that stay unsearchable would stop the reshard.
 - **Fix.** None. `LuceneSearchIndexStore.list` probably has to stop reading every directory.
-- **Test.** `core/reshard_to_many_shards_fails_searches.py` is expected to fail; `--nodes 1 --cores 4` shows it too.
+- **Test.** `tasks/reshard_to_many_shards_fails_searches.py` is expected to fail; `--nodes 1 --cores 4` shows it too.
 
 **Later.** A child now reads only the directories of the indices that overlap it (`listOverlapping`), and only its ancestor is considered for deletion. The
 reproduction has not given a result since, so the bug stays listed.

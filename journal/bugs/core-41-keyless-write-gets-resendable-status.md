@@ -6,5 +6,5 @@ Found by a model tester of the core. The fix of [limits-7](limits-7-source-filte
 - **Cause.** Only `PendingWrite` chose the status by the key. `SourceRenderer` and the timeout of `filter_path` always answered 504.
 - **Fix.** `SourceRenderer` answers 500 unless every write of the request has a key. The timeout of `filter_path` is always a 500, because the HTTP layer
   does not know the keys of a bulk's items.
-- **Tests.** `WorkLimitsIT`, `FilterTimeoutTest`, `writes/keyless_update_gets_resendable_504.py`.
+- **Tests.** `WorkLimitsIT`, `FilterTimeoutTest`, `retries/keyless_update_gets_resendable_504.py`.
 - **Cost.** Clients do not resend a read or a keyed write whose `filter_path` times out.

@@ -1,6 +1,6 @@
 # core-42: four token filters differ from OpenSearch's
 
-Found by a model tester of the core. `search/token_filters_differ_from_opensearch.py` showed it.
+Found by a model tester of the core. `analysis/token_filters_differ_from_opensearch.py` showed it.
 
 | Filter | Cedarline | OpenSearch 3.5 |
 |---|---|---|

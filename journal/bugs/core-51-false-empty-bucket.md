@@ -6,5 +6,5 @@ Found by a model tester of the core, on real processes; see [its findings](../fi
 - **Cause.** The fix of limits-31 restored the released rule for collection, but not for empty buckets.
 - **Failed attempt.** Rendering by the request's `CollectionOptions` passed the unit tests. A review showed that the server renders with the client's request, which never has them.
 - **Fix.** `NodeResult` has version 2 if it was collected at level 2, and the rendering follows that.
-- **Test.** `AggregationExamplesTest.extendedBoundsAddNoUncollectedBucketAtLevel1` fails without the fix. `search/level_1_histogram_reports_false_zero.py` is the first case.
+- **Test.** `AggregationExamplesTest.extendedBoundsAddNoUncollectedBucketAtLevel1` fails without the fix. `upgrade/level_1_histogram_reports_false_zero.py` is the first case.
 - **Cost.** That version, behind feature level 2.

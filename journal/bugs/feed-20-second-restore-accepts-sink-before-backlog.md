@@ -9,6 +9,6 @@ Found by a model tester of the connectors, on real processes. It is a remainder 
 - **Fix.** `FormerCursorQuery` asks for all hashes. From the first feed of which the sink has anything, it must have reached every backlog start.
   A push consumer always keeps its former feeds, and an idle shard checks them too. A new sink is still accepted.
 - **Tests.** `RestoredConsumerTest`, `RestoreIT.sinkFromBeforeTheBackupIsRefusedWithoutRestoredEvents`, and
-  `operations/second_restore_accepts_sink_before_backlog.py`.
+  `backup/second_restore_accepts_sink_before_backlog.py`.
 - **Cost.** One query per earlier restore after each election or failed request. A sink is also refused if it lacks only sequence numbers
   that had no event for it. The check needs a backup from feature level 2.

@@ -1,7 +1,7 @@
 # feed-27: a restore accepts a sink without tokens that its source refuses
 
 Found by a model tester of the fix of [operations-33](operations-33-restore-accepts-refused-cursor.md). After a start from an old disk, 100 writes, a backup and
-a restore, such a sink skipped those writes in two cases. `feed/restore_ignores_cursor_limit.py` shows both.
+a restore, such a sink skipped those writes in two cases. `backup/restore_ignores_cursor_limit.py` shows both.
 
 - **Fixed: the refused sink gets a new address** (`--moved`). The refusal was matched by URL. If the cursor limit was still active at the backup, it now
   applies to every sink. The test is `FeedTimelineTest.refusedSinkIsRecognizedAtANewAddressWhileTheLimitIsActive`. A correct sink without tokens that has stopped at exactly that cursor is refused too.

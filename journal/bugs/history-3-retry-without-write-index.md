@@ -6,6 +6,6 @@
   only writes without an outcome get the error. While the change's fence is pending, an earlier attempt can still commit, so a keyed write
   without an outcome gets a 503. The history comes from the state in which the name failed: a later state may no longer list the index.
 - **Test.** `AliasSwitchTest.retriesGetTheirOriginalResultsWhileTheAliasHasNoWriteIndex` fails without the fix.
-  `history/retry_of_saved_write_gets_4xx_during_alias_switch.py` passes. No test covers the 503.
+  `retries/retry_of_saved_write_gets_4xx_during_alias_switch.py` passes. No test covers the 503.
 - **Cost.** Such a refusal takes one read per former index, and is a 503 if that shard is unavailable. No format changes; a coordinator of 0.2.0 answers as before.
 - **Wrong guess.** The first draft gave the 503 to keyless writes too. They have no earlier attempt, so they keep the 400 or 404.

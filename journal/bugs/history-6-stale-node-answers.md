@@ -26,7 +26,7 @@ Fences are checked by shards, and these answers reached none. No fence covered a
 ## Test
 
 `StaleNodeTest`: `refusesNoKeylessWriteByASettingThatHasChanged`, `refusesNoSearchByAResultWindowThatWasRaised`,
-`refusesNoSortByAFieldThatWasAdded`. The routes are covered by `history/stale_node_contradicts_acknowledged_change.py`.
+`refusesNoSortByAFieldThatWasAdded`. The routes are covered by `metadata/stale_node_contradicts_acknowledged_change.py`.
 
 ## Cost and limits
 

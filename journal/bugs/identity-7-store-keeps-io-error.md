@@ -18,7 +18,7 @@ its lock on the path, alive.
 
 ## Test
 
-`RocksDocumentStoreTest.storeIsWritableAgainWhenItIsOpenedAfterAFailedFlush`, `core/flush_error_stops_shard.py`.
+`RocksDocumentStoreTest.storeIsWritableAgainWhenItIsOpenedAfterAFailedFlush`, `disks/flush_error_stops_shard.py`.
 
 ## Cost and limits
 

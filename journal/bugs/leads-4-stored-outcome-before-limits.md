@@ -4,7 +4,7 @@
 - **Cause.** `ClientEntryBuilder.addDocument` and `StoredOutcomes.findAll` applied a request's limits before they read the key's outcome.
 - **Fix.** Both read the outcome first. Beyond 8 MiB of returned sources, a stored outcome comes without its source, so the response stays bounded.
 - **Tests.** `storedOutcomePrecedesTheWorkLimitOfOneDocument` and `storedOutcomeBeyondTheSourceLimitOmitsItsSource` in the shard's `WriteTest`
-  fail without the fix. `leads/saved_item_gets_413_on_retry.py` passes.
+  fail without the fix. `retries/saved_item_gets_413_on_retry.py` passes.
 - **Cost.** Each item beyond a limit takes one read, and such a retry lacks `get`. The time of those reads was not measured. No format changes.
 - **Wrong guess.** The first draft read a repeated key's source once per item, without a bound. Both paths now keep the answer for the request.
 - **Read in the code.** `ReturnedSources` refuses a shard's items on the coordinator if their sources do not fit its heap, before any

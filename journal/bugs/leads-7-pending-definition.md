@@ -22,7 +22,7 @@ would bring back feed-10. The reason now says "is stored" exactly in the first c
 
 ## Test
 
-`PendingFenceTest.aSettingIsPendingUntilEveryShardHasLoggedIt`. Case (b) of `leads/pending_change_is_misreported.py` now checks the reason
+`PendingFenceTest.aSettingIsPendingUntilEveryShardHasLoggedIt`. Case (b) of `metadata/pending_change_is_misreported.py` now checks the reason
 and the repetition, which is less than it required before.
 
 ## Cost and limits

@@ -6,6 +6,6 @@ Found by a model tester of the fixes for limits. 0.2.0 has it too.
   `_analyze` also had no timeout, and did not notice that its client had left.
 - **Rejected on paper.** Charging the budget the longest key for every character would refuse long documents beside one long, harmless rule.
 - **Fix.** `LookaheadInput` reports that bound to `Cancellation`, which only makes its checks more frequent. `_analyze` stops after 30 s, or when its client leaves.
-- **Tests.** `AnalysisBudgetTest`, `limits/mapping_char_filter_holds_search_threads.py`. No test waits for the timeout.
+- **Tests.** `AnalysisBudgetTest`, `analysis/mapping_char_filter_holds_search_threads.py`. No test waits for the timeout.
 - **Cost.** One more call per character in metered analysis with this filter.
 - **Limit.** Indexing cannot be cancelled, so by the code such a rule in an index's settings still makes such a document slow.

@@ -6,4 +6,4 @@ Found by a model tester, on real processes; see [its findings](../findings/last-
 - **Cause.** `FilterCost` assumes words of eight characters.
 - **Fix.** None was tried. A charge per emitted token would also refuse prose that is accepted now, because its words average under eight
   characters, as in [limits-23](limits-23-budget-refuses-prose.md).
-- **Test.** `limits/delimited_text_stalls_search.py` is expected to fail.
+- **Test.** `analysis/delimited_text_stalls_search.py` is expected to fail.

@@ -8,5 +8,5 @@ Found by a model tester, on real processes; see [its findings](../findings/last-
   The error names that field.
 - **Rejected on paper.** Counting a field with another analyzer as changed would refuse rollovers that 0.2.0 completes, and miss the limits on a whole document.
 - **First attempt.** It failed the rollover, but its error named the exempt field.
-- **Tests.** `MappedSourceTest`, `limits/exceeded_budget_hides_rollover_loss.py`.
+- **Tests.** `MappedSourceTest`, `tasks/exceeded_budget_hides_rollover_loss.py`.
 - **Cost.** An update or rollover of such a document analyses it once more in full, or twice if it has a loss. Other documents cost the same.

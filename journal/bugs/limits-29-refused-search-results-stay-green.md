@@ -7,6 +7,6 @@ Found by a model tester, on real processes; see [its findings](../findings/last-
   A search whose rendering was refused had already counted as a success.
 - **Wrong guess.** Only the rendering was suspected. With that fixed alone, the script still showed green.
 - **Fix.** The reservation is part of the counted search, and a refused rendering replaces its success with a failure.
-- **Tests.** `HealthTest.searchesWithoutMemoryForTheirResultsAreRed`, `limits/refused_search_results_stay_green.py`.
+- **Tests.** `HealthTest.searchesWithoutMemoryForTheirResultsAreRed`, `health/refused_search_results_stay_green.py`.
 - **Cost.** No change of a message.
 - **Limit.** Only one success is revoked. The searches of collapsed groups and earlier rounds of an aggregation still count as successes.

@@ -5,4 +5,4 @@ Found by a model tester of the fixes for limits; see [its findings](../findings/
 - **Symptom.** 24 of 25 searches got 429 for lack of memory, and health had no problem.
 - **Cause.** `CollapseExpansion` runs a search for each group, and `SearchOutcomes` counts each as a success.
 - **Fix.** None was tried.
-- **Test.** `limits/refused_collapsed_searches_stay_green.py` is expected to fail.
+- **Test.** `health/refused_collapsed_searches_stay_green.py` is expected to fail.

@@ -6,7 +6,7 @@ Found by a model tester (fences and health).
 - Trigger (ordinary fault, uncommon setting): a node is cut off; `_rollover` with `settings` lowers 10m to 1s.
 - Effect: the task is complete and `/_cluster/fences` is empty, but that node answers 200 without a write that is 8 s old.
 - Cause: `FencePlanner.compareIndex` adds `MAX_STALENESS` only if `isRequested`, which the controller's `DecideRollover` is not; `RolloverRunner.finishShards` waits for no lease.
-- Script: metadata/rollover_lowers_staleness_without_fence.py, "no fence is pending, but a search misses a write that is 8 s old".
+- Script: tasks/rollover_lowers_staleness_without_fence.py, "no fence is pending, but a search misses a write that is 8 s old".
 - 2 of 2. The control passes. 0.2.0 has it too; 306153ab missed this path.
 
 ## Fix

@@ -6,7 +6,7 @@ Found by a model tester (fences and health).
 - Trigger: no metadata majority; the index's shards are available. (a) `load --index ALIAS`. (b) `backup --index NAME`, where NAME shares an alias with an unavailable index.
 - Effect: (a) exits with 1, although writes through the alias succeed. (b) retries a 503 and writes no backup.
 - Cause: (a) `TargetIndex.isWriteIndex` sends `GET /_alias/NAME`, which selects all indices; `GET /NAME/_alias` would need only a shard. (b) `AliasBackup.readMembers` needs a shard of every other member.
-- Script: metadata/aliases_make_commands_need_metadata_majority.py, "load exited with 1 ... /_alias/current returned 503 ...; backup did not finish".
+- Script: commands/aliases_make_commands_need_metadata_majority.py, "load exited with 1 ... /_alias/current returned 503 ...; backup did not finish".
 - 2 of 2. The control passes. 0.2.0 passes: a regression that 306153ab and 0cca345c fixed only in part.
 
 ## Fix

@@ -6,7 +6,7 @@ Found by a model tester (fences and health).
 - Trigger (one cut link, uncommon setting): `max_staleness` is 10m, and the link between a shard's leader and a follower is cut under writes.
 - Effect: after 15 s the third node reports green without problems; the two others report red. Once the third node stops, writes get 500 and 503.
 - Cause: `HealthEvaluator.hasSpareVoter` and `findProblem` ignore `follower.current()` for shards. Only `findMetadataProblem` reads it.
-- Script: metadata/green_with_voter_cut_from_leader.py, "health was green 15 s after the cut, but after one stop writes get".
+- Script: health/green_with_voter_cut_from_leader.py, "health was green 15 s after the cut, but after one stop writes get".
 - 2 of 2. 0.2.0 has it too; 70c8de41 missed it. The control (default 5 s) is yellow and passes.
 
 ## Fix

@@ -17,7 +17,7 @@ The script still failed after that: the fix of clients-8 had made `load` ask the
 
 ## Test
 
-`StaleNodeTest.describesAnIndexOnlyWhileItHasMissedNoNewAlias`, `LoadIT.readsTheFeatureLevelWithoutTheMetadataLeader`, `metadata/commands_need_metadata_majority.py`.
+`StaleNodeTest.describesAnIndexOnlyWhileItHasMissedNoNewAlias`, `LoadIT.readsTheFeatureLevelWithoutTheMetadataLeader`, `commands/commands_need_metadata_majority.py`.
 
 ## Cost and limits
 

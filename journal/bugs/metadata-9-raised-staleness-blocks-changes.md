@@ -6,7 +6,7 @@ Found by a model tester (fences and health).
 - Trigger (ordinary fault): one of three nodes has been down for longer than its 5 s lease; `max_staleness` is raised to 10m.
 - Effect: a new alias, a pause and a new consumer each wait out their timeout and get `acknowledged: false`, although the shard has a majority and no lease exists.
 - Cause: `FencePlanner.compareIndex` adds `MAX_STALENESS` for a raise too. Its refresh waits for the stopped node under the new bound. `mergeWithPending` and `FenceController.fenceIndex` make every later change of the index wait for that refresh.
-- Script: metadata/staleness_fence_blocks_consumer_changes.py, "the shard accepts writes, but PUT /listings/_alias/current is not acknowledged".
+- Script: feed/staleness_fence_blocks_consumer_changes.py, "the shard accepts writes, but PUT /listings/_alias/current is not acknowledged".
 - 2 of 2, once 30 s after the raise (by the code it lasts 10 minutes). The control passes. 0.2.0 passes, although its raise also gets 504. By the code, 306153ab caused it.
 
 ## Fix

@@ -6,4 +6,4 @@ Found by a model tester of the operator's tools, and at the same time by the sea
 - **Symptom.** The consumer accepted a sink that lacked events which it had acknowledged at the backup.
 - **Cause.** `restore` kept a consumer's former feeds only if it had restored events.
 - **Fix and cost.** A push consumer always keeps them; see feed-20.
-- **Tests.** `RestoreIT.sinkFromBeforeTheBackupIsRefusedWithoutRestoredEvents`, and `operations/restore_accepts_old_sink_without_backlog.py`.
+- **Tests.** `RestoreIT.sinkFromBeforeTheBackupIsRefusedWithoutRestoredEvents`, and `backup/restore_accepts_old_sink_without_backlog.py`.

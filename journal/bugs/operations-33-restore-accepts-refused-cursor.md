@@ -10,7 +10,7 @@ Found by the model testers of the operator's tools and of the clients. The fix o
 - **Positions beyond the backup.** Their epoch can be unknown because it began later, or because it was lost. Random ids cannot tell those apart, so
   an id is now above the previous one and above a multiple of the time. Ids rise along a log whatever the clocks do, so a wrong clock never
   refuses a correct cursor; it can only hide a lost epoch.
-- **Tests.** `FeedTimelineTest`, `RestoreIT.sinkWhoseCursorWasEditedSkipsNoRestoredEvent`, and `operations/restore_accepts_refused_sink.py`.
+- **Tests.** `FeedTimelineTest`, `RestoreIT.sinkWhoseCursorWasEditedSkipsNoRestoredEvent`, and `backup/restore_accepts_refused_sink.py`.
 - **Cost.** About 60 bytes per shard and restored consumer, in the manifest and the metadata. An epoch id has 30 random bits instead of 63.
 - **Remaining case.** The source starts from disks older than the backup *after* that backup, a consumer reads past the backup's end, and the backup is
   then restored. That cursor has a later position and a later epoch, exactly as after an election, so nothing in it or in the backup shows the gap.

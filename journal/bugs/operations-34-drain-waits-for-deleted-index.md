@@ -17,7 +17,7 @@ The status names the pending deletion, and the request that overrides its fence.
 
 ## Test
 
-`DrainTest.drainOfADeadNodeReportsAPendingDeletion` fails without the fix. `operations/drain_waits_for_deleted_index.py` is the first case.
+`DrainTest.drainOfADeadNodeReportsAPendingDeletion` fails without the fix. `tasks/drain_waits_for_deleted_index.py` is the first case.
 
 ## Cost and limits
 

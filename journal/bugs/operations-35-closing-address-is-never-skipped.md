@@ -8,6 +8,6 @@ A restarted peer never found it, so writes failed although a majority ran.
 **Fix.** Each of those selects the next address too, unless the peer had accepted the hello.
 
 **Tests.** `IdentityAdmissionTest.registeredAddressReplacesASeedAddressThatClosesConnections` and
-`operations/closing_former_address_is_never_skipped.py`.
+`identity/closing_former_address_is_never_skipped.py`.
 
 **Cost.** None.

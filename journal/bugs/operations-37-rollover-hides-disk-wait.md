@@ -17,7 +17,7 @@ A voter's disk filled during a build, which was discarded. The task kept its pha
 ## Test
 
 `RolloverProgressTest` fails without the fix; it stores the earlier progress directly.
-`core/rollover_hides_disk_wait.py` is the first case.
+`disks/rollover_hides_disk_wait.py` is the first case.
 
 ## Cost and limits
 

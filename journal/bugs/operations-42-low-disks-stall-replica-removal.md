@@ -9,7 +9,7 @@ Found by a model tester of the operator's tools, on real processes. The fix of [
 - **Wrong guess.** The first test only lowered `number_of_replicas`, and passed without the fix, because its surplus voters were all followers.
 - **Failed attempts.** The fix caused [cluster-16](cluster-16-leadership-to-stalled-store.md). For one low disk, removing that voter instead of the leader
   caused [cluster-13](cluster-13-balancer-repeats-moves.md), and was undone; `surplusVotersAreRemovedBesideOneFullDisk` is expected to fail.
-- **Test.** `FullDiskRemovalTest` fails without the fix. `core/low_disks_stall_replica_removal.py` is the first case.
+- **Test.** `FullDiskRemovalTest` fails without the fix. `disks/low_disks_stall_replica_removal.py` is the first case.
 - **Cost and limits.** None. The removal still waits if the successor has under 128 MiB, or if only the leader has 512 MiB.
 
 ## Unequal disks

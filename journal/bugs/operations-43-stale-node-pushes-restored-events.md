@@ -6,5 +6,5 @@ Found by a model tester of the operator's tools, on real processes. The fix of [
 - **Cause.** `restore` creates a consumer, pauses it, adds its former feeds, and logs its events. A restoring index has no fences, so a shard
   leader that knew only the creation pushed those events without the former cursor.
 - **Fix.** A node pushes nothing while its state has the index as restoring. A state with the index open also has the pause and the former feeds. `_read` already had that rule.
-- **Tests.** `FeedServiceTest.unpausedConsumerSendsNoRequestUntilItsRestoreFinishes`, and `core/stale_node_pushes_restored_events.py`.
+- **Tests.** `FeedServiceTest.unpausedConsumerSendsNoRequestUntilItsRestoreFinishes`, and `backup/stale_node_pushes_restored_events.py`.
 - **Cost.** A consumer that is resumed during a restore waits for its end.

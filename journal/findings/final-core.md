@@ -6,8 +6,8 @@
 - Effect: a 504 without items, although all are saved. The scripts resend as the official clients do; those were not run.
 - Cause: `SourceRenderer.renderWrite` always throws `OUTCOME_UNKNOWN` (504), without `PendingWrite.KEYLESS_OUTCOME_UNKNOWN`, and its timeout counts a pause.
   Same mistake, not run: `ResponseFormat.applyCancellable` for `filter_path`. Suggested fix: return the known outcomes without `get`.
-- writes/pause_gives_saved_keyless_bulk_504.py (a): "2000 keyless updates got 504, and made 4000 events". 3 of 3; the control passes; not run on 0.2.0. About 20 s.
-- writes/keyless_update_gets_resendable_504.py (b): "one keyless update got [504, 504, 504, 504], and made 4 events". 3 of 3 (two with a third of the document); with that smaller document, the control and 0.2.0 pass.
+- retries/pause_gives_saved_keyless_bulk_504.py (a): "2000 keyless updates got 504, and made 4000 events". 3 of 3; the control passes; not run on 0.2.0. About 20 s.
+- retries/keyless_update_gets_resendable_504.py (b): "one keyless update got [504, 504, 504, 504], and made 4 events". 3 of 3 (two with a third of the document); with that smaller document, the control and 0.2.0 pass.
 
 ## core-40: a reshard to 1,024 shards fails searches, also of another index
 - Severity: stall. Promise: H1.
@@ -15,14 +15,14 @@
 - Effect: searches get 503 after 10 s. Writes succeed. In a longer run (4 to 1,024 shards, one processor each), all searches failed for over 60 s, until I ended it; health was red, with over 1,100 replicas not started.
 - Cause (four thread dumps and reading): opening the children occupies the INDEXING pool, which also renews every view. Each `IndexCatalog.openExisting` calls `deleteUnusedIndices`,
   which is quadratic in the node's replicas and holds `filesLock`. `SplitBudget` counts only documents, so `ReshardRunner` keeps splitting small shards despite that backlog.
-- core/reshard_to_many_shards_fails_searches.py: "searches got 503 after 10 s each, by index: {'listings': 4, 'sellers': 1}". 2 of 2; 0.2.0 too. The control (created with 1,024 shards) passes, as do 64 to 128, 128 to 256 and 256 to 512.
+- tasks/reshard_to_many_shards_fails_searches.py: "searches got 503 after 10 s each, by index: {'listings': 4, 'sellers': 1}". 2 of 2; 0.2.0 too. The control (created with 1,024 shards) passes, as do 64 to 128, 128 to 256 and 256 to 512.
 - Caveat: the machine's load average was 50 to 140 on 32 cores, about 90 in the control. Not run on an idle machine, so list it as `manual`.
 
 ## core-42: four token filters give other hits than OpenSearch 3.5
 - Severity: wrong answer (minor). Promise: S4; docs/mappings.md lists none. Trigger: plain use. Cause: `TokenFilters`, `UniqueTokenFilter`.
 - `unique` leaves a position gap, so the phrase "oak table" misses "oak oak table". The built-in name `edge_ngram` has `max_gram` 2 instead of 1.
   `stop` applies `ignore_case` to the default list, and `dictionary_decompounder` ignores case; OpenSearch does neither. The last two may only need documenting.
-- search/token_filters_differ_from_opensearch.py: 2 of 2; the control passes; both pass on OpenSearch 3.5. Not run on 0.2.0.
+- analysis/token_filters_differ_from_opensearch.py: 2 of 2; the control passes; both pass on OpenSearch 3.5. Not run on 0.2.0.
 
 ## Recorded histories
 They use the repository's load and checker, not one of my own.

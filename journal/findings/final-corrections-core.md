@@ -1,20 +1,20 @@
 # Final findings: the corrections in the core
 
-A model tested 0ae2ff9f. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested 0ae2ff9f. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 ## core-50: a switch at the end of a restore doubles a retry (doubled; B2, W3, H11). Caused by dd51861b
 - Trigger: no fault, but narrow. Another alias has left v1 before. One key goes to v1, and through the alias that names v1. During v1's restore, the alias moves to v2 between `_references` and `_finish`; a proxy times that.
 - Effect: the retry through the alias is a new write to v2, and overwrites a later edit.
 - Cause (read): WriteHistoryPlanner.deriveHistory gives the switch the time 0, and relies on a later RestoreReferences.mergeHistory. That has already run, and its entry was dropped because v1 was the write index. With 0, Fingerprint.followsSwitchOf hides every tagged outcome of another name.
 - Suggested fix (untested): when the restore finishes, give a remaining 0 of that index the next switch time. Level-1 entries also have 0, and need care.
-- retries/switch_during_restore_doubles_retry.py: "the retry got 200 from v2; v2 has {'price': 1}". 7e6dc71a passes. 0.2.0 was not run.
+- backup/switch_during_restore_doubles_retry.py: "the retry got 200 from v2; v2 has {'price': 1}". 7e6dc71a passes. 0.2.0 was not run.
 
 ## core-51: at level 1, a histogram reports a false count of 0 (wrong answer; S4). From the fixes of search-15 and limits-31 together
 - Trigger: plain use at feature level 1, with `offset`, `hard_bounds` and `extended_bounds`.
 - Effect: the week of 2023-02-26 counts 0. 0.2.0 omits it, and level 2 counts 3. search-15 at level 1 was meant to give 0.2.0's answer.
 - Cause: 0ae2ff9f restores the released rule only in HistogramAggregation.createAggregator. addEmptyBuckets uses the new rule at both levels.
 - Suggested fix (untested): at level 1, clamp the empty buckets by findFirstCodeAtLevel1 and findLastCodeAtLevel1.
-- search/level_1_histogram_reports_false_zero.py: "2023-02-26 counts 0 at level 1, and 3 at level 2". 7e6dc71a and 0.2.0 do not have it.
+- upgrade/level_1_histogram_reports_false_zero.py: "2023-02-26 counts 0 at level 1, and 3 at level 2". 7e6dc71a and 0.2.0 do not have it.
 
 Runs: core-50 3 of 3, core-51 2 of 2; both controls pass. 24 of 400 random histograms with `hard_bounds` had such a 0.
 

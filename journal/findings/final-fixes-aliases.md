@@ -1,13 +1,13 @@
 # Final findings: the fixes of aliases and restores
 
-A model tested fce4c7e0. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested fce4c7e0. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 ## retries-11: a restore replaces the time of an alias switch, and drops dual writes (loss; W1, W3, O5). Caused by 6f35aa78
 - Trigger: plain use. An alias moves by adding v2 with `is_write_index: true`, and v1 stays a member without a flag. One key goes to v1 and then through the alias. A full backup is restored.
 - Effect: the retry of a backed-up write gets v1's response instead of v2's. The retry of a write that the backup lacks gets 201 and is not applied.
 - Cause: `restore` creates v1 first, which is then the alias's sole member and write index. The creation of v2 counts as a switch at the time of the restore (WriteHistoryPlanner.deriveHistory). RestoreReferences.mergeHistory keeps that entry by `putIfAbsent`, and discards the backup's `switch_millis`.
 - Suggested fix (untested): for a restoring former index, let the backup's entry win.
-- retries/restore_redates_alias_switch.py: "their retries after the restore [(201, 'v1'), (201, 'v1')]; a get of L2 from v2 returns 404". 2 of 2; the control and 7e6dc71a pass. 0.2.0 drops every dual write (core-24).
+- backup/restore_redates_alias_switch.py: "their retries after the restore [(201, 'v1'), (201, 'v1')]; a get of L2 from v2 returns 404". 2 of 2; the control and 7e6dc71a pass. 0.2.0 drops every dual write (core-24).
 
 ## retries-12: a stale node drops a dual write, and its retry overwrites a later edit (loss; W1, W3, H11, docs/fences.md). 7e6dc71a has it too
 - Trigger: one ordinary fault. A node misses an acknowledged alias switch, by one slow fsync or a partition. One key goes to the former index, and then through the alias on that node.
@@ -40,7 +40,7 @@ A model tested fce4c7e0. The [README](../../README.md#known-issues) says which b
 No assertion was removed or loosened in the five commits. AliasFilterTest went with its class. The new `@KnownIssue` case of core-33 accepts a regression, as its journal says.
 
 ## Passed
-- retries/retry_history_check.py (78,287 events), and the scripts of feed-28, operations-41 and clients-56, once each.
+- history/retry_history_check.py (78,287 events), and the scripts of feed-28, operations-41 and clients-56, once each.
 - The script of operations-43, changed to resume the consumer during the restore: 700 of 700 events, none twice.
 - retries/alias_switch_check.py (new): a model of keyed writes under 13 names, through an upgrade from 0.2.0, a rollback, the raise, kills, pauses, full restarts, reshard requests and two restores. Its requests are sequential.
   Two runs of 11,200 steps passed, in 255 s each. A first run, beside three other jobs and without progress output, reached my 400 s timeout; the cause is not established.

@@ -6,7 +6,7 @@
 - Cause: be6d725f changes the collection rule (`HistogramAggregation.findFirstAllowedCode`, `findLastAllowedCode`) without a feature level.
 - Runs: 3 of 3; the control passes. 7e6dc71a passes, so it is a regression. 0.2.0 alone has one rule (not run).
 - The journal of search-15 names it as a cost; README's known issues and docs/upgrade.md do not.
-- Script: search/hard_bounds_undercount_during_upgrade.py
+- Script: upgrade/hard_bounds_undercount_during_upgrade.py
 
 ## limits-30 (status; L9, L10): refused collapsed searches leave health green
 - Trigger: uploads hold about half of the request memory; searches have `collapse` with `inner_hits` and `max_concurrent_group_searches` 2.
@@ -14,7 +14,7 @@
 - Cause: `CollapseExpansion` runs each group through `SearchService.search`, and `SearchOutcomes` counts each as a success.
 - Runs: 3 of 3; the control is red. 7e6dc71a has it too. 0.2.0 was not run.
 - The journal of limits-29 names it as a limit; README's known issues do not.
-- Script: limits/refused_collapsed_searches_stay_green.py
+- Script: health/refused_collapsed_searches_stay_green.py
 
 ## Checked without a find
 - history_check.py, 120 s, ordinary faults, seed 811: 8,697 acknowledged writes.

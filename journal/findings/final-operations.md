@@ -9,7 +9,7 @@ Commit 7e6dc71a, on unchanged processes. The most serious come first. Each `--co
 - **Effect.** That node pushes its shards' restored events while the consumer is paused, and ignores the former cursor. No error.
 - **Cause.** `ConsumerRestore.createConsumers` creates a running consumer; the pause and `RestoreReferences` follow. `FencePlanner.addFence`
   skips a restoring index, so each returns after 2 s without that node, and `importEvents` logs events that no fence guards.
-- **Script.** core/stale_node_pushes_restored_events.py: `189 of 600 events are twice in the queue; 189 arrived while the consumer was paused`. 2 of 2.
+- **Script.** backup/stale_node_pushes_restored_events.py: `189 of 600 events are twice in the queue; 189 arrived while the consumer was paused`. 2 of 2.
   A cut link, a pause and a kill at the same moment did not trigger it (one run each).
 - **0.2.0.** Not run; it restores no events.
 - **Possible fix (untested).** Fence consumer changes of a restoring index too, and log that fence before `_events`; or create the consumer paused.
@@ -20,7 +20,7 @@ Commit 7e6dc71a, on unchanged processes. The most serious come first. Each `--co
 - **Effect.** The replicas stay (watched for 60 s), so their space is not freed. The drain has no `problem`.
 - **Cause.** `Replica.tick` reports a low disk as `applyBlocked`, so `Leader.canLead` refuses a transfer to that node.
   `MembershipPlanner.planSurplusRemoval` repeats the transfer, and never selects another surplus voter.
-- **Script.** core/low_disks_stall_replica_removal.py: `34 replicas instead of 12`, 2 of 2. With `--one-disk`: 17 instead of 12, 2 of 2.
+- **Script.** disks/low_disks_stall_replica_removal.py: `34 replicas instead of 12`, 2 of 2. With `--one-disk`: 17 instead of 12, 2 of 2.
   With `--drain` (all disks low): 36 instead of 24, one run.
 - **0.2.0.** Passes all three in under a second (`--previous`).
 - **Possible fix (untested).** Let the controller's transfer go to a voter whose only problem is a low disk.
@@ -30,7 +30,7 @@ Commit 7e6dc71a, on unchanged processes. The most serious come first. Each `--co
 - **Trigger (ordinary).** Several consumers lag at the backup, as during an outage of their queue.
 - **Effect.** `_events` gets 429 for two minutes, `restore` exits with 1, and the index stays closed. `--no-consumers` would drop all backlogs.
 - **Cause.** `IndexBackup.writeBacklogs` and `ConsumerRestore.importEvents` copy the events for each consumer; the source holds them once.
-- **Script.** core/restored_backlogs_fill_disk.py (6 consumers, 900 MiB usable, about 5 minutes):
+- **Script.** backup/restored_backlogs_fill_disk.py (6 consumers, 900 MiB usable, about 5 minutes):
   `the source took 189 MiB, but restore exited with 1 after 414 MiB, and a get has status 409`. 2 of 2.
 - **0.2.0.** Restores the documents, without events (J6).
 
@@ -39,7 +39,7 @@ Commit 7e6dc71a, on unchanged processes. The most serious come first. Each `--co
 - **Trigger (plain use, large mappings).** Mappings have grown to between 1/32 and 1/16 of the heap, which is allowed.
 - **Effect.** `restore` gets a 400 at index 105 of 110. Indices now open together, so none opens. The error names the remedy: more memory.
 - **Cause.** `MetadataLeader.applyCommand` applies `DefinitionBudget`'s limit for new indices to `BeginRestore`.
-- **Script.** operations/definition_budget_fails_restore.py (about 3 minutes): `0 of 110 indices are open and 104 unfinished`. 2 of 2.
+- **Script.** backup/definition_budget_fails_restore.py (about 3 minutes): `0 of 110 indices are open and 104 unfinished`. 2 of 2.
 - **0.2.0.** Passes.
 
 ## operations-45: `backup` of 0.2.0 omits the undelivered events of a cluster at level 2 (loss; a remaining case of J6)
@@ -47,14 +47,14 @@ Commit 7e6dc71a, on unchanged processes. The most serious come first. Each `--co
 - **Trigger (plain use).** The nodes are upgraded and the level is raised, but the backup job keeps the old command. An earlier tester listed it as a lead.
 - **Effect.** The backup "is complete". Only `restore` says that the events are missing.
 - **Cause.** `BackupRoutes.describeIndex` cannot tell an old command, which never requests events or histories. One line in the upgrade steps would do.
-- **Script.** operations/released_command_omits_events.py: `the consumer has 0 of 100 events`. 2 of 2. **0.2.0** has J6.
+- **Script.** backup/released_command_omits_events.py: `the consumer has 0 of 100 events`. 2 of 2. **0.2.0** has J6.
 
 ## operations-46: the runbook's commands fail if the first node of `--url` is frozen (stall; minor)
 - **Promise.** docs/commands.md (`--url` is a list of nodes; failover is only implied). An earlier tester listed it as a lead.
 - **Effect.** Over HTTP, `status`, `node drain`, `node remove`, `node trust-disk` and `cluster feature-level` wait 60 s and exit with 1.
   `backup` continues after 60 s. Over TLS, the commands that I tried use the next node.
 - **Cause.** Only `load` and the relay call `ApiClient.selectResponsiveNode`.
-- **Script.** operations/frozen_first_url_fails_commands.py: `commands fail although two listed nodes answer`. Once by the script, and once in a probe.
+- **Script.** commands/frozen_first_url_fails_commands.py: `commands fail although two listed nodes answer`. Once by the script, and once in a probe.
 - **0.2.0.** Has it too.
 
 ## Covered without a find

@@ -1,6 +1,6 @@
 # Last findings: the core
 
-A model tested commit 3bccdf41 on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit 3bccdf41 on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 Every control passes, and 0.2.0 has every find too (`--previous`). Each cause was read in the code and agrees with its control; none was
 confirmed with a patched build.
@@ -48,7 +48,7 @@ confirmed with a patched build.
 - Cause: all items of one id share a log entry of up to 16 MiB (`ClientEntryBuilder.MAX_BYTES_PER_DOCUMENT`), which is one message.
   `Outbox` sends all groups' heartbeats in the same lane, so its transfer outlasts their election timeouts; the coordinator then resends it.
   The control raises `heartbeat-interval` on the same links. docs/configuration.md advises that only for long round trips or pauses.
-- Script: `core/large_entry_on_slow_link_causes_elections.py`, 2 of 2.
+- Script: `replication/large_entry_on_slow_link_causes_elections.py`, 2 of 2.
   `a bulk of 7200 bytes and its retry have statuses [{504}, {200}], with 72 elections`
 
 ## core-26: with `refresh_interval: -1`, expired outcomes stay on disk (an earlier lead)
@@ -58,7 +58,7 @@ confirmed with a patched build.
 - Effect: the store keeps every outcome: 303 MiB against 65 MiB in the control. By the code, any refresh ends it, also the daily repair's.
 - Cause: `ViewMaintainer.confirm` replaces an old view only if it is unchanged. Its snapshot holds back
   `RocksDocumentStore.purgeDroppedPartitions`, also for partitions that began after it.
-- Script: `history/disabled_refresh_retains_outcomes.py`, 2 of 2. `after 600 keyless updates of one document, its store has 303 MiB`
+- Script: `retries/disabled_refresh_retains_outcomes.py`, 2 of 2. `after 600 keyless updates of one document, its store has 303 MiB`
 
 ## core-27: a consumer's repeated `PUT` gets a 400 once its alias has a second index (minor)
 

@@ -1,6 +1,6 @@
 # Last findings: the fixes of aliases
 
-A model tested commit 1b698e7f on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit 1b698e7f on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 ## core-29: a keyed retry writes again after a switch, if another alias left the index first
 - Promise: B2, W3, H11; docs/cluster.md exempts only a key that the former index got AFTER the switch.
@@ -20,7 +20,7 @@ A model tested commit 1b698e7f on real processes. The [README](../../README.md#k
 - Cause: 3d01ef7f (core-23). `MetadataMappingRegistry.storeBatch` runs `addFields(batch, ...)` on each generation separately, and
   `DocumentValidator.createExtender` swallows the error. The active generation skips the document, but the pending one maps it.
   Only documents that the proposed generation accepted should extend the other.
-- Script: writes/rejected_document_maps_field_in_rollover.py: "for 101 of 117 fields, a range above 2.2 misses the only saved value, 2.5; [weight_1]
+- Script: tasks/rejected_document_maps_field_in_rollover.py: "for 101 of 117 fields, a range above 2.2 misses the only saved value, 2.5; [weight_1]
   was float after that write, and is long after the rollover". 2 of 2; control passes; 0.2.0 passes: **a regression**.
 
 ## core-31: writes with new fields get a 503 at the end of a rollover (minor)
@@ -28,7 +28,7 @@ A model tested commit 1b698e7f on real processes. The [README](../../README.md#k
 - Trigger: plain use; 32 writers add fields during a rollover of 8 shards on 3 nodes.
 - Cause (read, not traced): a proposal for the old generation is still retrying (core-32) when the task completes. `storeBatch` fails it and all
   waiting proposals, and `WriteQueue.awaitFields` refuses the writes instead of evaluating them in the new generation.
-- Script: writes/new_field_refused_at_rollover_switch.py: "67 writes failed in 4 rollovers: 503 ... generation 1 has ended". 2 of 2, and in two other
+- Script: tasks/new_field_refused_at_rollover_switch.py: "67 writes failed in 4 rollovers: 503 ... generation 1 has ended". 2 of 2, and in two other
   loads; not with 4 writers or 20 fields/s. Control passes. 0.2.0 passes the script (2 of 2), but has the same error path in its code.
 
 ## core-32: a steady stream of new fields still times out (the fix of core-23 is incomplete)
@@ -59,4 +59,4 @@ restore_at_level_1_doubles_retry.py now accepts the documented refusal, checks t
 - J12: with `refresh_interval: -1`, an upsert after a tombstone is forgotten (24 h) looks like a mismatch with the old view.
 - J12, core-1: the journal's halved edit throughput is still unmeasured. Block checksums take 0.8% of the index size on the heap.
 - core-23: one failed batch fails every waiting proposal of its node. `RolloverValidator`'s identity extender adds nothing to a batch.
-- journal/cluster-9 names operations/empty_node_joins_foreign_seed.py, which is not in 1b698e7f.
+- journal/cluster-9 names identity/empty_node_joins_foreign_seed.py, which is not in 1b698e7f.

@@ -1,6 +1,6 @@
 # Last findings: the fixes of disks
 
-A model tested commit a92a7ec9 on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit a92a7ec9 on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 ## cluster-7: J29's fix fills a low disk to 0 bytes, which ends reads and feeds (L7; R13). CAUSED BY THE CHANGE
 Trigger (ordinary fault): one node has 40 MiB usable, and clients write 600 MiB to a replicated index without a feed backlog.
@@ -9,11 +9,11 @@ shared write-ahead ring are exhausted. Replica.receiveMessage then turns the app
 first entry and metadata entries. Possible fix (untested): stop taking data entries at 0 usable bytes, while the reserve exists.
 
 a. One other node stops (SIGTERM): gets, searches and feeds of an idle index fail, and health reports no metadata leader, although 2 of 3 nodes run.
-   Reads return with that node. `core/filled_voter_stops_reads_during_restart.py`: "15 s after n1 stopped, although n0 and n2 run:
+   Reads return with that node. `disks/filled_voter_stops_reads_during_restart.py`: "15 s after n1 stopped, although n0 and n2 run:
    ['GET /listings/_doc/L1?timeout=3s: 503', 'POST /listings/_search?timeout=3s: 503', 'POST /_feed/audit/_read: unavailable_ranges']".
    2 of 2 (one in an exploratory variant); control passes; 0.2.0 passes (it refuses the writes).
 b. No second fault: an idle index with number_of_replicas 0 cannot read its shard on that node ("the leader on node [n2] does not apply committed entries"; not traced further).
-   `core/filled_node_stops_reads_of_sole_replica.py`: "a search of single gets 503, and 11 of 40 gets fail". The 503: 2 of 2 (one in an exploratory variant); control and 0.2.0 pass.
+   `disks/filled_node_stops_reads_of_sole_replica.py`: "a search of single gets 503, and 11 of 40 gets fail". The 503: 2 of 2 (one in an exploratory variant); control and 0.2.0 pass.
    With `--drain` (the runbook's remedy; one run): after 150 s the sole replica remains, the drain has no `problem`, and the four replicas that moved have freed 0 bytes.
 
 ## cluster-8: a duplicate process ends the live node whose link is tunneled (R9, R15)
@@ -22,13 +22,13 @@ Effect: the duplicate AND the live n1 exit with 70; an index without replicas is
 Cause (read in the code): NettyTransport.probePeer gives the tunnel's probe `current.getFirstAddress()`, the intermediary's address.
 IdentityAdmission.replaceHolders refuses a duplicate only if `holder.address().equals(answer.address())`, so n0 ignores the live holder's
 answer, supersedes it, and refuses it through the tunnel. The defect is in the new code (3cafea7c).
-`history/duplicate_name_supersedes_tunneled_node.py`: "the live n1 exited with 70". 2 of 2; control passes. `--one-seed` was not run.
+`identity/duplicate_name_supersedes_tunneled_node.py`: "the live n1 exited with 70". 2 of 2; control passes. `--one-seed` was not run.
 Not run on 0.2.0 or before the change, where n0 could not reach the holder at all; probably no regression.
 
 ## cluster-9: a wiped node joins a foreign cluster that answers at one of its three seeds (R2, R9, S1). Not caused by the changes
 Trigger (exotic): a new cluster with the default cluster-name reuses the name and address of a lost seed. The two other seeds run.
 Cause: ClusterFormation.discoverState asks all seeds, and askPeer accepts the first state, without comparing the seeds' UUIDs.
-`operations/empty_node_joins_foreign_seed.py`: "n3 joined the foreign cluster in attempt 1: a saved document gets 404; a write gets 201, and its get on n1 404".
+`identity/empty_node_joins_foreign_seed.py`: "n3 joined the foreign cluster in attempt 1: a saved document gets 404; a write gets 201, and its get on n1 404".
 A race (mark it `manual`): 2 of 2 runs (2 of 4 joins); control passes; 0.2.0 has it (1 of 2 runs).
 
 ## Covered without a find

@@ -1,6 +1,6 @@
 # Last findings: the fixes of outcomes
 
-A model tested commit 51ff2423 on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit 51ff2423 on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 ## core-33: a retry through an alias writes again after a rollback (H11, W3, B2). New since 0.2.0
 - Trigger: no fault, but a narrow sequence. The alias moves v1->v2; a key goes to v1 directly; the alias returns to v1; the key goes through the alias (201 from v1); the alias moves to v2 again; the client retries.
@@ -16,11 +16,11 @@ A model tested commit 51ff2423 on real processes. The [README](../../README.md#k
 - Trigger: plain use. A rollover makes an object dynamic, and concurrent documents disagree on a type in it. The one that gets 400 still maps its other new field. After an abort that is permanent, and range queries miss a later 2.5. A completed rollover removes the field.
 - Cause (read): without a successor, MetadataMappingRegistry.storeBatch uses `first` as its base, which already has the document's fields. The extender skips the document because the pending generation refuses it, but the base is stored anyway.
 - writes/rejected_document_maps_field_in_active_generation.py: "24 of 24 rejected documents mapped their field, and 24 range queries miss the saved value 2.5". 2 of 2 (then 25 of 25); the control passes; 0.2.0 has it too (7 of 34). 30 s.
-- writes/rollover_fields_check.py also reports it, and nothing else.
+- tasks/rollover_fields_check.py also reports it, and nothing else.
 
 ## Passed
 - Existing scripts, once each: core-29, 30, 31, operations-38, identity-11 (also --new-node), cluster-8 (also --one-seed), cluster-9 (6 attempts), leads-3.
-- leads/key_watermark_check.py (new): a fast clock, a split, a restart and old keys.
+- retries/key_watermark_check.py (new): a fast clock, a split, a restart and old keys.
 - rollover_fields_check.py: 8 rollovers (4 aborted), 1,800 writes: no 503, and no unsearchable value.
 - history_check.py --nodes 3 --seconds 70 --seed 4411 --faults ordinary: 13,309 acknowledged writes, 117,203 delivered events; no violation. The seed drew kills, pauses, a reboot and sink faults, but no network cut.
   Its --self-test detected 13 of 14 corruptions, but not skip_sink_event, which removed the first event of a document from a refilled sink (c0). The same removal from another sink is detected (F14 B5).

@@ -1,25 +1,25 @@
 # Last findings: the fixes of quotas
 
-A model tested commit 1b698e7f on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit 1b698e7f on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 ## cluster-10: cluster-7 remains with many shards (L7). The fix is incomplete
 Trigger (ordinary): one node has 40 MiB usable, an index of 64 shards gets 600 MiB, and another node stops.
 Effect: the disk fills to 0 bytes; an idle index fails reads, and health reports no metadata leader. Sole replicas stayed readable.
 Cause: FullDiskQuota grants 8 MiB per replica, not per node (and again after each restart, by the code).
-`core/many_shards_exhaust_full_follower_reserve.py`: "n2 has 0 MiB free: after n1 stops, a search of listings gets 503, and 26 of 40 gets succeed".
+`disks/many_shards_exhaust_full_follower_reserve.py`: "n2 has 0 MiB free: after n1 stops, a search of listings gets 503, and 26 of 40 gets succeed".
 2 of 2; the control (24 shards, 55 MiB left) passes.
 
 ## cluster-11: one low voter refuses writes although the consumer keeps up (runbook "A disk is full"; wider than the known J29)
 Trigger (ordinary): one voter has 480 MiB usable; one shard gets about 10 MB/s; a queue consumer is 1 to 4 MB behind.
 Cause: StatusReports.describeFullDisk measures the log from the trim floor, which moves every 2 s, not from the consumer's position.
-`core/low_voter_refuses_writes_without_backlog.py`: "51 of 150 bulks are refused, although the consumer holds only 100 to 200 events of 10000 bytes".
+`disks/low_voter_refuses_writes_without_backlog.py`: "51 of 150 bulks are refused, although the consumer holds only 100 to 200 events of 10000 bytes".
 2 of 2; passes without a consumer, and with documents of 2,000 bytes. No regression: before J29's fix, all writes were refused.
 
 ## cluster-12: a follower beyond its FullDiskQuota does not free a released backlog (R14, R15)
 Trigger (ordinary; the runbook's steps): a backlog fills n2; n2 is stopped; the backlog grows; n2 starts and replicates to 0 usable; the consumer is deleted.
 Effect: n2 keeps the obsolete log, stays at 0 usable, and does not catch up.
 Cause (read in the code; new in cf8c11c6): every append becomes toHeartbeat(), which any log accepts, so the leader never sets needsCopy.
-`core/lagging_full_follower_keeps_released_log.py`: "75 s after the trim, n2 has 0 MiB usable; logs in MiB: [3, 3, 876]".
+`disks/lagging_full_follower_keeps_released_log.py`: "75 s after the trim, n2 has 0 MiB usable; logs in MiB: [3, 3, 876]".
 With 600 MiB of growth: 1 of 3 (presumably n2 stored everything before it measured its space). The script now uses 850 MiB; that run is at the end.
 That a restart (--control) ends the stall is unverified: the control run had no stall.
 

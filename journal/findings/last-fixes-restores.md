@@ -1,6 +1,6 @@
 # Last findings: the fixes of restores
 
-A model tested commit 19db5347 on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit 19db5347 on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 Each showed in at least 2 of 2 runs, and its `--control` passes. Runs on 0.2.0 were made once each. Causes, and which commit caused a find, are from reading the code.
 The scripts have not been through the formatter.
@@ -10,33 +10,33 @@ The scripts have not been through the formatter.
 - Trigger: uploads (here stalled bulks) hold between 1/2 and 3/4 of the request memory. Searches of one named index get 429, with a 200 KB body or with `{}`.
 - Effect: green, no problem. By the code, this is how every small search is refused from 1/2 on, since its body is still admitted.
 - Cause: `SearchOutcomes.countOutcome` counts a success before `SearchRoutes.execute` renders the response, where `ReadReservation` throws the 429.
-- limits/refused_search_results_stay_green.py: "health is green after 30 of 30 searches got 429". The control (refusal of the body) is red.
+- health/refused_search_results_stay_green.py: "health is green after 30 of 30 searches got 429". The control (refusal of the body) is red.
 - On 0.2.0: VIOLATION: health is green after 30 of 30 searches got 429
 
 ## limits-27 (L10): health is green while half of the searches without an index get 429
 - Incomplete fix of J18 (80b03407). Ordinary overload, 12 indices, `/_search`. Not run on 0.2.0.
 - Cause: `SearchHealth.countUnattributedFailures` sums the successes of all indices, so one success counts 12 times, and one refusal once.
-- limits/refused_searches_of_all_indices_stay_green.py: "health is green after 30 of 60 searches got 429". `/_all/_search` is yellow (3 of 3).
+- health/refused_searches_of_all_indices_stay_green.py: "health is green after 30 of 60 searches got 429". `/_all/_search` is yellow (3 of 3).
   Before the uploads were paced, that control failed in 3 of 6 runs, which led to limits-29.
 
 ## feed-28 (F1; docs/backup.md, "at feature level 2, the usual PUT does that too"): operations-39 remains for a backup of 0.2.0
 - Incomplete fix (b0300aa9), or a wrong document. Plain use: a backup from before the upgrade is restored at level 2.
 - Effect: the application's PUT with its sink's credentials gets 409.
 - Cause: `addMissingCredentials` recognizes a restored consumer by `formerFeeds`, which a backup from level 1 lacks.
-- feed/released_backup_refuses_put_with_credentials.py: "at feature level 2, the usual PUT got 409".
+- backup/released_backup_refuses_put_with_credentials.py: "at feature level 2, the usual PUT got 409".
 
 ## limits-28 (H6): an exceeded analysis budget hides other losses from a rollover
 - **Regression from 0.2.0**, which fails the rollover and names the document. Exotic. From the exemption of stored text (c77f3d37); d7c8ffc8 keeps it.
 - Trigger: a document of 0.2.0 exceeds the step budget in one field (550 KB); the rollover gives another field an analyzer that makes an immense term.
 - Effect: the rollover completes, although that term cannot be indexed. A later term of the field still matched.
 - Cause: `MappedSource.findLosses` returns only the budget's loss, and `findChangedFields` compares values, not analyzers, so no field is checked.
-- limits/exceeded_budget_hides_rollover_loss.py: "the rollover completed, although [tags] has a term of 40,000 bytes".
+- tasks/exceeded_budget_hides_rollover_loss.py: "the rollover completed, although [tags] has a term of 40,000 bytes".
 
 ## limits-25 (B1, S2): one document passes the loosened budget and makes searches fail
 - **d7c8ffc8 reopened it** (by the formula, the earlier cost refused it). 0.2.0 has it too. Exotic: 500 KB of `1,1,1,` under `keyword` and `word_delimiter_graph`.
 - Effect: the write takes 8 s, and searches then get 503 for 1 to 2 s. Related to limits-19, but one document suffices.
 - Cause: `FilterCost.WORD_LENGTH` assumes one copy per 8 characters; here it is one per 2. Charging by emitted token would be exact.
-- limits/delimited_text_stalls_search.py: "after one write, searches got [200, ..., 503, 503, 200, ...]".
+- analysis/delimited_text_stalls_search.py: "after one write, searches got [200, ..., 503, 503, 200, ...]".
 
 ## limits-26 (L1, W14): a filtered bulk waits for the sum of all queued slow filters
 - Remainder of limits-22. d7c8ffc8 makes the timeouts add up; 0.2.0 is worse (31 s). Exotic: 24 `_mget`s with slow patterns and `timeout=2s`.
@@ -45,7 +45,7 @@ The scripts have not been through the formatter.
 - limits/slow_filters_delay_filtered_bulk.py: "a bulk with timeout=5s got status 200 after 18 s".
 
 ## Covered without a find (one run each)
-- feed/restored_cursors_check.py (new): 14 pull clients with slices, commits and cursors with gaps, through four restores with other shard counts, a reshard and lost writes.
+- backup/restored_cursors_check.py (new): 14 pull clients with slices, commits and cursors with gaps, through four restores with other shard counts, a reshard and lost writes.
   Each got 406 kept writes once and in order.
 - Rolling upgrade of three nodes: the new `backup --index ALIAS` against 0.2.0 and mixed nodes, `restore --as` by both releases, repeated PUTs on both.
 - Push consumers (now, snapshot; empty, sparse and full indices; aliases; credentials) through two restores at level 2, and a backup from level 1.

@@ -1,6 +1,6 @@
 # Later findings: clients and search
 
-A model tested commit 2ebac1fc on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit 2ebac1fc on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 Causes were read in the code, except that of search-15; none was confirmed with a patched build. Every control passes.
 
@@ -15,7 +15,7 @@ Causes were read in the code, except that of search-15; none was confirmed with 
 - Cause: `LostMarkerRecovery.fetchOpenTransactions` accepts the stale DescribeProducers answer, and `inferOutcome` calls that old transaction
   committed. `CommitRecovery.isOpen` is then true for every later range of the partition (`range.start() >= openOffset`), so `isCommitted`
   adopts the aborted transaction's cursor, and its events count as open instead of being written again.
-- Script: `clients/relay_skips_aborted_page_after_stale_producer_state.py` (about 65 s).
+- Script: `relay/relay_skips_aborted_page_after_stale_producer_state.py` (about 65 s).
   Violation: `140 acknowledged writes, 130 read_committed records: 10 events missing, 0 repeated`.
 - Repeats: 3 of 3, with proxies that choose the moments and the metadata broker. An earlier version of the script lost 4 events once, and
   timed out in its set-up twice (see the leads). `--random` (nothing forced, 34 kills) did not hit it. 0.2.0 passes (1 run), with the same warning.
@@ -27,7 +27,7 @@ Causes were read in the code, except that of search-15; none was confirmed with 
   result, later results shift by one, and `errors` is false. OpenSearch 3.5 reports an error for such a body. It is silent if the next item
   is a delete (or, by the code, also empty); otherwise the whole bulk gets a 400.
 - Cause: `BulkParser.parseItem` reads the document with `readLine`, which skips blank lines. docs/api.md accepts blank lines, without saying where.
-- Script: `clients/bulk_stores_action_line_after_empty_document.py`. Violation: `3 items got the statuses [200, 201] with errors=False; L1 is now {'delete': ...`.
+- Script: `writes/bulk_stores_action_line_after_empty_document.py`. Violation: `3 items got the statuses [200, 201] with errors=False; L1 is now {'delete': ...`.
 - Repeats: 2 of 2. 0.2.0 has it.
 
 ## clients-37: the Java and JavaScript hooks report 429 for a saved write
@@ -72,7 +72,7 @@ Causes were read in the code, except that of search-15; none was confirmed with 
 
 ## Covered without a find
 
-- `clients/sink_history_check.py` (new; 2 runs, 150 s of faults, 12,580 writes; its control was not run): HTTP sinks with lost, late and repeated
+- `history/sink_history_check.py` (new; 2 runs, 150 s of faults, 12,580 writes; its control was not run): HTTP sinks with lost, late and repeated
   requests and restores, `PUT _sink`, pauses, the queue, pull slices, snapshots and `caught_up`, under kills, freezes, cuts and splits.
 - The relay through a producer id rollover, then 25 kills with aggressive compaction settings on the cursor topic: 109,841 events, each once.
 - Over 14,000 random searches against OpenSearch 3.5 (up to 80,000 documents, edits between cached aggregations, analysis, nested objects,

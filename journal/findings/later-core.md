@@ -1,6 +1,6 @@
 # Later findings: the core
 
-A model tested commit 2ebac1fc on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit 2ebac1fc on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 ## core-19: expiry with a long mapping history stalls the shard's event loop and causes elections
 
@@ -11,7 +11,7 @@ A model tested commit 2ebac1fc on real processes. The [README](../../README.md#k
 - Cause: `Expirer.runStep` calls `StoreExpiryScanner.isNeeded` on the event loop, every 5 s and at once in each new term. It calls
   `IndexSchema.of` for every period. Four stack dumps showed it on `replication-0-0`. By the code, the periods exceed the schema
   cache (1/8 of the heap), so they are parsed again each time. A larger heap would stall only with a cold cache; that was not run.
-- Script: `core/expiry_parses_mapping_history_on_event_loop.py` (160 s). Violation: `in 30 s without a fault: 18 elections; of 504
+- Script: `expiry/expiry_parses_mapping_history_on_event_loop.py` (160 s). Violation: `in 30 s without a fault: 18 elections; of 504
   writes, 0 failed and 5 took over 0.3 s, up to 6.8 s`.
 - Repeats: 2 of 2 (18 and 21 elections; the stack dumps were taken in the second). Control: passes, with 0 elections and at most 0.2 s.
 - Previous release: passes, with 0 elections. **A regression**, from the fix of history-7 and writes-7.

@@ -1,6 +1,6 @@
 # Later findings: the fixes of the loader and connectors
 
-A model tested commit 617d388b on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit 617d388b on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 The worst are clients-40 and 46 (rows silently not written), then 41 to 43.
 Causes were read in the code; none was confirmed with a patched build. `--previous` runs a loader script with the loader of 0.2.0.
@@ -13,7 +13,7 @@ Each of clients-40 to 44 repeated in every run (at least twice); its control pas
 - Effect: the row counts as unchanged, exit code 0. By the code, `IdLog` makes that permanent. If the old row stays, later in the file, it is doubled too.
 - Cause: `LegacyConverter.convertRow` also offers the body without all `markerFields`, even for a column that 0.2.0 stored as text.
   `LegacyIdLookup.lookUpPendingRows` assigns in file order, so this guess also beats another row's exact match.
-- Script: `clients/load_skips_row_that_gains_na_after_upgrade.py` (also `--grown`).
+- Script: `load/load_skips_row_that_gains_na_after_upgrade.py` (also `--grown`).
   Violation: `exit code 0, but 0 documents have country NA and 100 have none` (`--grown`: 200 have none).
 
 ## clients-41: a file that is renamed onto an earlier load's path is doubled (caused by f5483834)
@@ -23,7 +23,7 @@ Each of clients-40 to 44 repeated in every run (at least twice); its control pas
 - Effect: refused as changed, with the advice that `--restart` writes a row "only if it is new". `--restart` doubles every row and event.
   A file with ids is refused too (seen). By the code, an interrupted load that is moved so cannot be resumed at that path.
 - Cause: `LoadHistory.findStart` considers `sameContent` only if `findPreviousLoad` finds nothing for the path.
-- Script: `clients/load_doubles_file_moved_onto_loaded_path.py`. Violation: `exit code 1, and after --restart 300 events for 200 rows`.
+- Script: `load/load_doubles_file_moved_onto_loaded_path.py`. Violation: `exit code 1, and after --restart 300 events for 200 rows`.
 
 ## clients-42: a repeated load doubles rows in a restored index (caused by f5483834)
 
@@ -33,7 +33,7 @@ Each of clients-40 to 44 repeated in every run (at least twice); its control pas
 - Effect: every such row is doubled, exit code 0. With an added option that is the whole file, although no byte of it ever changed.
 - Cause: the `IdLog` is under the index UUID (`LoadCommand.call`), which a restore changes, and `CsvRow.formatIdentity` includes the two options
   for every row. By the code, a lost checkpoint has the same effect after an added option, contrary to docs/load.md and the journal.
-- Script: `clients/load_doubles_rows_in_restored_index.py` (also `--respelled`). Violation: `199 documents for 100 rows` (200).
+- Script: `load/load_doubles_rows_in_restored_index.py` (also `--respelled`). Violation: `199 documents for 100 rows` (200).
 
 ## clients-43: a moved file counts as a copy once its old path was used again (caused by f5483834)
 
@@ -41,7 +41,7 @@ Each of clients-40 to 44 repeated in every run (at least twice); its control pas
   Trigger: plain use. Each export is loaded as inbox.csv and then archived. Any archived file but the last is loaded with `--restart`.
 - Effect: all its rows and events are doubled, with no warning and exit code 0.
 - Cause: `LoadHistory.isMoved` also requires that the load is the latest with its id path.
-- Script: `clients/load_doubles_moved_file_after_path_reuse.py`. Violation: `200 events for 100 moved rows`.
+- Script: `load/load_doubles_moved_file_after_path_reuse.py`. Violation: `200 events for 100 moved rows`.
 
 ## clients-44: a run that sends nothing reorders the checkpoints of 0.2.0 (caused by f5483834)
 
@@ -50,7 +50,7 @@ Each of clients-40 to 44 repeated in every run (at least twice); its control pas
 - Effect: the load begins again at row 0, and each row with an id that was loaded gets a second event.
 - Cause: `CheckpointStore.readHistory` orders sequence 0 by modification time, and `LoadCommand.call` rewrites the checkpoint, still with
   sequence 0, when nothing is sent. By the code, `cp -r` of the state directory reorders them too.
-- Script: `clients/load_misorders_released_checkpoints.py`. Violation: `181 events for 101 rows`.
+- Script: `load/load_misorders_released_checkpoints.py`. Violation: `181 events for 101 rows`.
 
 ## clients-45: the relay refuses its still valid cursor after a repeated restore (gap in 75b2d050)
 
@@ -59,7 +59,7 @@ Each of clients-40 to 44 repeated in every run (at least twice); its control pas
 - Effect: exit code 1. The only way on, `--accept-consumer` (which warns), repeats all restored events, although the first restore delivered none.
 - Cause: `KafkaRelay.runSession` claims the former consumer's cursor under the new UUID (`CursorRecord.of(consumerUuid, relayId, cursor)`),
   which the second restore's `former_uuids` lacks.
-- Script: `clients/relay_loses_former_cursor_at_second_restore.py`. Violation: `110 acknowledged writes, 210 read_committed records: 0 events missing, 100 repeated`.
+- Script: `relay/relay_loses_former_cursor_at_second_restore.py`. Violation: `110 acknowledged writes, 210 read_committed records: 0 events missing, 100 repeated`.
 - Repeats: 2 of 2. The control passes. 0.2.0 restores no events, so it does not apply there.
 
 ## clients-46: a corrected row is skipped, because the id log records a document that was never written (loss, caused by f5483834)
@@ -70,7 +70,7 @@ Each of clients-40 to 44 repeated in every run (at least twice); its control pas
 - Effect: the rows count as unchanged, exit code 0, and the index keeps only the wrong dates. By the code, `1.234` behaves the same.
 - Cause: in the second load, `IdLog.resolveDocumentId` appends the new body's hash for a row that already has an entry, although its `create`
   conflicts. The third load finds that hash in `unassignedIdsByBodyHash`, and inherits the id of the wrong document.
-- Script: `clients/load_skips_correction_of_misread_dates.py` (also `--with-option`). Violation: `exit code 0, but 10 of 10 corrected dates are in no document`.
+- Script: `load/load_skips_correction_of_misread_dates.py` (also `--with-option`). Violation: `exit code 0, but 10 of 10 corrected dates are in no document`.
 - Repeats: 2 of 2 (each variant once). Both controls pass, and so does the loader of 0.2.0.
 
 ## clients-47: rows of 0.2.0 that differ only in a null marker are doubled (rest of clients-33)
@@ -79,12 +79,12 @@ Each of clients-40 to 44 repeated in every run (at least twice); its control pas
   values. The column gains a value, and the file is loaded with `--restart`.
 - Effect: one further document and event for each pair, exit code 0.
 - Cause: `DerivedIds.deriveIds` counts occurrences by the first form only. Both rows look up occurrence 1, and none looks up 2.
-- Script: `clients/load_doubles_released_rows_with_mixed_markers.py`. Violation: `151 events for 101 rows`.
+- Script: `load/load_doubles_released_rows_with_mixed_markers.py`. Violation: `151 events for 101 rows`.
 - Repeats: 2 of 2. The control passes. 0.2.0 doubles such rows too.
 
 ## Covered without a find
 
-- `clients/load_history_check.py` (new; 1 run with faults): three concurrent loaders through an alias, with grown, shuffled and respelled CSV, NDJSON,
+- `history/load_history_check.py` (new; 1 run with faults): three concurrent loaders through an alias, with grown, shuffled and respelled CSV, NDJSON,
   and a CSV with ids. 115 loader kills, 11 node kills, pauses and cuts, and 2 reshards; 41,200 events, all as expected.
 - Loads of 0.2.0 that were killed behind an alias and resumed, with and without ids; a link of 0.2.0 that gets a new target; respelled numbers, dates,
   booleans and header case; 77 files loaded six at a time.

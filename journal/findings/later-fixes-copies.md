@@ -1,6 +1,6 @@
 # Later findings: the fixes of copies and disk errors
 
-A model tested these fixes on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested these fixes on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 All runs used 0a9f6e42. Counts of runs, controls and 0.2.0 are under "Runs"; a find without an entry there is unrepeated.
 
@@ -11,7 +11,7 @@ All runs used 0a9f6e42. Counts of runs, controls and 0.2.0 are under "Runs"; a f
 - Cause (read in the code): 8efabcf7 marks inherited addresses only in IdentityAdmission's constructor, from the local disk. The empty node fetches the copied state from n0, so nothing is marked,
   and listPublishedAddresses lets it replace the seed address of n1 with the original's. Its handshake carries the superseded id of the original n0. AddressFinder can then pass that address on to the other copies.
   Possible fix: a node that joins also marks each address of its first state that differs from the address of that node in its seeds (AddressFinder still finds really moved seeds).
-- Script: operations/empty_node_of_copy_joins_original.py.
+- Script: identity/empty_node_of_copy_joins_original.py.
 
 ## identity-12: one I/O error in the flush of a split stops both children until a restart
 - Promise: R15, H3; docs/recovery.md "After an I/O error it reopens in 30 s".
@@ -19,7 +19,7 @@ All runs used 0a9f6e42. Counts of runs, controls and 0.2.0 are under "Runs"; a f
 - Effect: both children fail, and fail again at each reopening. After 70 s the reshard is incomplete, writes get 503, and health is red.
 - Cause: ba2f3b31 checks needsReopening only for the shard's own directory. In DocumentStores.open, a child has none, so it calls source::exportTo on the parent's store, which keeps RocksDB's error.
   Fix: apply the needsReopening/moveTo step to findSource(shard), under a lock, because both siblings open at once.
-- Script: core/flush_error_in_split_stops_shard.py. An incomplete fix, not a regression. An error in the flush before the split recovers after 30 s.
+- Script: disks/flush_error_in_split_stops_shard.py. An incomplete fix, not a regression. An error in the flush before the split recovers after 30 s.
 
 ## Runs
 - identity-11: 2 of 2; the control passes; **0.2.0 passes, so it is a regression** (of the address fallback, which 8efabcf7 closes only partly).
@@ -29,7 +29,7 @@ All runs used 0a9f6e42. Counts of runs, controls and 0.2.0 are under "Runs"; a f
 - identity-11 --new-node (NO fault in the original; the copy gains an empty seed n3): VIOLATION: in the original cluster: ['n0 exited with 70: node [n1] refuses this process: node [n0] has run on another disk, or a later state of this one, since the data directory at [127.0.0.1:1305', 'a write gets 503']
   The original's n0 AND n2 exit with 70. 2 of 2; 0.2.0 passes; control: OK. The final script starts the copy's n1 10 s later; its default mode showed a third time.
 
-## Covered without a find (core/reopened_store_history_check.py, one run each)
+## Covered without a find (history/reopened_store_history_check.py, one run each)
 - Sole replicas reopen after a failed table fsync, a failed manifest fsync, and 35 s of failed writes: 10,860 writes, as many events, right searches, and an older point in time still answers.
 - A failed one of two voters is restored in 3 s under load: 2,808 writes, as many events.
 

@@ -1,6 +1,6 @@
 # Later findings: the fixes of metadata and HTTP
 
-A model tested commit 0a9f6e42 on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
+A model tested commit 0a9f6e42 on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
 
 ## metadata-6: `backup --index NAME` and `load` fail without a metadata majority (REGRESSION, 15d935c2)
 - Promise: O2 ("A backup needs no metadata majority"), R8 (existing indices still write).
@@ -10,7 +10,7 @@ A model tested commit 0a9f6e42 on real processes. The [README](../../README.md#k
   `cli/backup/AliasBackup` (lines 21, 48) reads `/{index}/_alias` and `/{alias}/_alias`; its comment still says that requests by name need no majority.
   `cli/load/TargetIndex` (lines 72, 83, 193) reads `/{index}` and `/_alias/{name}`.
 - Possible fix: on that 503, confirm by `GET /{index}/_settings` (checks a shard's fence), then read with `local=true` from the same node. Or revert `AliasRoutes` to `resolveIndices`.
-- Script: metadata/commands_need_metadata_majority.py. "load exited with 1: ... GET /listings-0 returned 503: cluster_manager_not_discovered_exception ...; backup did not finish in 20 s: GET /listings-0/_alias?allow_no_indices=false returned 503".
+- Script: commands/commands_need_metadata_majority.py. "load exited with 1: ... GET /listings-0 returned 503: cluster_manager_not_discovered_exception ...; backup did not finish in 20 s: GET /listings-0/_alias?allow_no_indices=false returned 503".
 - Previous release (`--previous`): passes.
 - Repeated 2 of 2; the control passes.
 
@@ -29,7 +29,7 @@ A model tested commit 0a9f6e42 on real processes. The [README](../../README.md#k
 - Effect: a stored key writes and reads the feed, but `_commit`, the consumer's status, opening a point in time and `GET /` get 503.
 - Cause: `RoutedFences.selectShardPerNode` takes a shard only if it adds a node to the covered set. The first shard with three replicas covers all nodes, so no available shard is asked.
   Possible fix: take one shard per distinct set of voters (`seen.add(Set.copyOf(route.membership().voters()))`), perhaps only as a second round.
-- Script: metadata/credential_check_skips_available_shard.py. "the key writes and reads, but POST /_feed/billing/_commit got 503, GET /_feed/billing got 503, ...".
+- Script: security/credential_check_skips_available_shard.py. "the key writes and reads, but POST /_feed/billing/_commit got 503, GET /_feed/billing got 503, ...".
 - Repeated 2 of 2; the control passes. The previous release passes: REGRESSION.
 
 ## Covered without a find (one run each)
@@ -42,7 +42,7 @@ A model tested commit 0a9f6e42 on real processes. The [README](../../README.md#k
 limits-12, limits-9, J34, the log redaction of J39, core-15 in a lasting outage, mixed releases.
 
 ## Changed tests
-These commits only add to Java tests. `leads/pending_change_is_misreported.py` is weaker: it accepts a 504 that stored nothing. That matches the new docs/fences.md, but not H13 as written.
+These commits only add to Java tests. `metadata/pending_change_is_misreported.py` is weaker: it accepts a 504 that stored nothing. That matches the new docs/fences.md, but not H13 as written.
 
 ## Untried leads
 - feed-10: the end of input must follow the request within 2 ms. After a partition between client and node, a retransmitted FIN can arrive a round trip later.

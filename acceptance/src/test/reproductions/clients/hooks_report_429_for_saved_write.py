@@ -13,7 +13,13 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from clients_support import SCRIPT_DIRECTORY, find_java, read_classpath, read_feed, start_http_proxy
+from clients_support import (
+    SUPPORT_DIRECTORY,
+    find_java,
+    read_classpath,
+    read_feed,
+    start_http_proxy,
+)
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
@@ -65,7 +71,7 @@ def main() -> str | None:
         classpath = f"{read_classpath()}:{os.environ['OPENSEARCH_JAVA_CLASSPATH']}"
         hook_path = Path("client/javascript/cedarline-idempotency.mjs").resolve()
         commands = {
-            "java": [find_java(), "-cp", classpath, str(SCRIPT_DIRECTORY / "HookedIndex.java")],
+            "java": [find_java(), "-cp", classpath, str(SUPPORT_DIRECTORY / "HookedIndex.java")],
             "javascript": ["node", "-e", PROGRAM, str(hook_path)],
         }
         failures = []

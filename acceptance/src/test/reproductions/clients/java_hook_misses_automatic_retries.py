@@ -15,7 +15,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from clients_support import SCRIPT_DIRECTORY, find_java, read_classpath, read_feed
+from clients_support import SUPPORT_DIRECTORY, find_java, read_classpath, read_feed
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked, send_request
 
@@ -83,7 +83,7 @@ def main():
                 "-Xmx512m",
                 "-cp",
                 f"{read_classpath()}:{os.environ['OPENSEARCH_JAVA_CLASSPATH']}",
-                str(SCRIPT_DIRECTORY / "HookWithAutomaticRetries.java"),
+                str(SUPPORT_DIRECTORY / "HookWithAutomaticRetries.java"),
                 *(f"http://127.0.0.1:{port}" for port in ports),
                 str(CONTROL),
             ],

@@ -5,16 +5,12 @@ The write has a derived key, as after a restart of the application. --control re
 restore.
 """
 
-import sys
 import time
 
-from clients_support import SCRIPT_DIRECTORY, run_java_source
+import operations_support as operations
+from clients_support import run_java_source
 
 from cluster import CONTROL, run_reproduction
-
-sys.path.append(str(SCRIPT_DIRECTORY.parent / "operations"))
-
-import operations_support as operations  # noqa: E402
 
 
 def main() -> str | None:

@@ -4,9 +4,8 @@ OPENSEARCH_JAVA_CLASSPATH.
 
 import os
 import subprocess
-from pathlib import Path
 
-from clients_support import find_java, read_classpath
+from clients_support import SUPPORT_DIRECTORY, find_java, read_classpath
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
@@ -18,7 +17,7 @@ def check_responses(url, task_id):
             "-Xmx512m",
             "-cp",
             f"{read_classpath()}:{os.environ['OPENSEARCH_JAVA_CLASSPATH']}",
-            Path(__file__).with_name("TypedResponses.java"),
+            SUPPORT_DIRECTORY / "TypedResponses.java",
             url,
             task_id,
             str(CONTROL),

@@ -14,9 +14,9 @@ import re
 import threading
 import time
 
-from feed_support import find_log_lines, get_heap_option, is_running, write_documents
+from feed_support import find_log_lines, get_heap_option, write_documents
 
-from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
+from cluster import BASE_PORT, CONTROL, Cluster, is_running, run_reproduction, send_checked
 
 CONSUMER_COUNT = 2 if CONTROL else int(os.environ.get("CONSUMER_COUNT", 64))
 DOCUMENT_BYTES = int(os.environ.get("DOCUMENT_BYTES", 4_000_000))

@@ -9,8 +9,8 @@ import collections
 import random
 import subprocess
 import time
-from pathlib import Path
 
+from clients_support import SUPPORT_DIRECTORY
 from history_support import FaultCluster, create_uuid7, try_request
 
 from cluster import CONTROL, run_reproduction
@@ -25,7 +25,7 @@ def main() -> str | None:
         cluster.kill(node)
         node["command"][node["command"].index("--heartbeat-interval") + 1] = "1s"
         library = cluster.directory / "fast_clock_shim.so"
-        shim_source = Path(__file__).with_name("fast_clock_shim.c")
+        shim_source = SUPPORT_DIRECTORY / "fast_clock_shim.c"
         options = ["-shared", "-fPIC", f"-DCLOCK_RATE={CLOCK_RATE}"]
         subprocess.run(["cc", *options, "-o", library, shim_source, "-ldl"], check=True)
         node["command"] = ["env", f"LD_PRELOAD={library}", *node["command"]]
