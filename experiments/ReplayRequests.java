@@ -33,7 +33,7 @@ import org.apache.lucene.store.MMapDirectory;
  *
  * A file has one request body on each line, as the `record` command of mix_harness.py writes them.
  * The first COUNT requests are a warm-up, and the next COUNT are timed. Two builds print the same
- * checksum if their hits, scores and totals are equal.
+ * checksum if their hits, scores, sort values, totals and aggregations are equal.
  */
 
 void main(String[] arguments) throws IOException {
@@ -105,8 +105,9 @@ void replayFile(Path file, int requestCount, SearchExecutor executor, List<Searc
       micros[i] = (threads.getCurrentThreadCpuTime() - startNanos) / 1000;
       long countLimit = result.aggregations() == null ? request.totalHitsLimit() : Long.MAX_VALUE;
       checksum = Objects.hash(checksum, Math.min(result.matchCount(), countLimit));
+      checksum = Objects.hash(checksum, Arrays.hashCode(result.aggregations()));
       for (Hit hit : result.hits()) {
-        checksum = Objects.hash(checksum, hit.id(), hit.score());
+        checksum = Objects.hash(checksum, hit.id(), hit.score(), hit.sortValues());
       }
     }
   }

@@ -9,7 +9,7 @@
 #
 # MIX is a name such as resale. SERVERS selects among cedarline, opensearch and opensearch-sorted.
 # OPENSEARCH is the conda prefix for bin/opensearch-peer, and CEDARLINE another build's launcher.
-# FIRST_CORE and BASE_PORT let two measurements run at once.
+# FIRST_CORE, CORES_PER_SERVER and BASE_PORT let several measurements run at once.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 command=$1
@@ -17,6 +17,7 @@ mkdir -p "$2"
 directory=$(readlink -f "$2")
 shift 2
 read -r -a servers <<<"${SERVERS:-cedarline opensearch opensearch-sorted}"
+core_count=${CORES_PER_SERVER:-8}
 driver_cores=$(($(nproc) - 8))-$(($(nproc) - 1))
 export OPENSEARCH_JAVA_OPTS=-XX:-UseDynamicNumberOfCompilerThreads
 
@@ -38,8 +39,8 @@ run_for_each_server() {
 }
 
 start_server() {
-  local data=$directory/${servers[$1]} first_core=$((${FIRST_CORE:-0} + 8 * $1))
-  local launcher=(taskset -c "$first_core-$((first_core + 7))")
+  local data=$directory/${servers[$1]} first_core=$((${FIRST_CORE:-0} + core_count * $1))
+  local launcher=(taskset -c "$first_core-$((first_core + core_count - 1))")
   if [[ ${servers[$1]} == cedarline ]]; then
     CEDARLINE_JAVA_OPTS="-Xmx${HEAP:-8g} $OPENSEARCH_JAVA_OPTS" \
       "${launcher[@]}" "${CEDARLINE:-$root/bin/cedarline}" node start \
