@@ -35,17 +35,7 @@ record AggregatorGroup(List<Aggregator> members) {
       }
       parts.add(part);
     }
-    return new Summarizer(
-        parts.stream().map(Summarizer::key).toList(),
-        () -> new Summary.Group(parts.stream().map(part -> part.exporter().get()).toList()),
-        (summary, owners, sign) -> {
-          for (int i = 0; i < parts.size(); i++) {
-            parts
-                .get(i)
-                .merger()
-                .mergeSummary(((Summary.Group) summary).members().get(i), owners, sign);
-          }
-        });
+    return Summarizer.combine(parts);
   }
 
   List<Partial> buildPartials(int owner) {

@@ -184,18 +184,19 @@ final class BucketTable {
     }
   }
 
-  /** {@code flusher} adds the documents that the aggregator has counted elsewhere. */
-  @Nullable Summarizer findSummarizer(@Nullable Object key, Runnable flusher) throws IOException {
+  /** Also considers buckets whose counts have been subtracted. */
+  boolean hasBuckets(int owner) {
+    return ordinals.listOrdinals(owner).length > 0;
+  }
+
+  @Nullable Summarizer findSummarizer(@Nullable Object key) throws IOException {
     Summarizer childSummarizer = key == null ? null : children.findSummarizer();
     if (childSummarizer == null) {
       return null;
     }
     return new Summarizer(
         Arrays.asList(key, childSummarizer.key()),
-        () -> {
-          flusher.run();
-          return exportCounts(childSummarizer.exporter().get());
-        },
+        () -> exportCounts(childSummarizer.exporter().get()),
         (summary, owners, sign) ->
             mergeCounts((Summary.Counts) summary, owners, sign, childSummarizer));
   }

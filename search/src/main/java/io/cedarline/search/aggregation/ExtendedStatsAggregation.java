@@ -61,6 +61,17 @@ record ExtendedStatsAggregation(MetricAggregation stats, double sigma) implement
       }
 
       @Override
+      public @Nullable Summarizer findSummarizer() {
+        Object key = source.findSummaryKey();
+        return key == null
+            ? null
+            : Summarizer.combine(
+                List.of(
+                    new Summarizer(key, values::exportSummary, values::mergeSummary),
+                    new Summarizer(key, squares::exportSummary, squares::mergeSummary)));
+      }
+
+      @Override
       public Partial buildPartial(int owner) {
         return new Moments(values.getStatistics(owner), squares.getStatistics(owner).sum());
       }

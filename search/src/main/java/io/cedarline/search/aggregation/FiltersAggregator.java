@@ -137,9 +137,7 @@ final class FiltersAggregator implements Aggregator {
   public @Nullable Summarizer findSummarizer() throws IOException {
     List<FilterKey> keys =
         getMatchers().stream().map(BatchMatcher::findKey).filter(Objects::nonNull).toList();
-    return keys.size() < queries.size() || collectsOthers
-        ? null
-        : buckets.findSummarizer(keys, () -> {});
+    return keys.size() < queries.size() || collectsOthers ? null : buckets.findSummarizer(keys);
   }
 
   private List<BatchMatcher> getMatchers() throws IOException {

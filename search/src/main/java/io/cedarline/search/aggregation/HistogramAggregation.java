@@ -142,8 +142,7 @@ record HistogramAggregation(
 
       @Override
       public @Nullable Summarizer findSummarizer() throws IOException {
-        return buckets.findSummarizer(
-            source.findSummaryKey(rounding, firstCode, lastCode), () -> {});
+        return buckets.findSummarizer(source.findSummaryKey(rounding, firstCode, lastCode));
       }
 
       @Override

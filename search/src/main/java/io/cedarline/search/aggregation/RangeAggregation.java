@@ -152,7 +152,7 @@ record RangeAggregation(
 
       @Override
       public @Nullable Summarizer findSummarizer() throws IOException {
-        return buckets.findSummarizer(source.findSummaryKey(List.of(sortedBounds)), () -> {});
+        return buckets.findSummarizer(source.findSummaryKey(List.of(sortedBounds)));
       }
 
       @Override

@@ -34,6 +34,10 @@ final class StatisticsTable {
   }
 
   void addRun(ValueRun run) {
+    if (run.soleOwner != Rows.MIXED_OWNERS) {
+      addNumbers(run.soleOwner, run.numbers, run.count);
+      return;
+    }
     int[] owners = run.owners;
     double[] numbers = run.numbers;
     int maxOwner = 0;
@@ -46,15 +50,35 @@ final class StatisticsTable {
     }
   }
 
+  /** As {@link #addNumber} for each, with the sum in registers. */
+  private void addNumbers(int owner, double[] numbers, int count) {
+    ensureOwner(owner);
+    int offset = owner * CELLS_PER_OWNER;
+    double sum = cells[offset + SUM];
+    double error = cells[offset + SUM_ERROR];
+    for (int i = 0; i < count; i++) {
+      addExtremes(cells, offset, numbers[i]);
+      error += computeRoundingError(sum, numbers[i]);
+      sum += numbers[i];
+    }
+    cells[offset + COUNT] += count;
+    cells[offset + SUM] = sum;
+    cells[offset + SUM_ERROR] = error;
+  }
+
   private static void addToCells(double[] cells, int offset, double number) {
     cells[offset + COUNT]++;
+    addExtremes(cells, offset, number);
+    addToSum(cells, offset, number);
+  }
+
+  private static void addExtremes(double[] cells, int offset, double number) {
     if (number <= cells[offset + MINIMUM]) {
       addExtreme(cells, offset + MINIMUM, -1, number, 1);
     }
     if (number >= cells[offset + MAXIMUM]) {
       addExtreme(cells, offset + MAXIMUM, 1, number, 1);
     }
-    addToSum(cells, offset, number);
   }
 
   /** {@code direction} is -1 for a minimum and 1 for a maximum. */
@@ -67,13 +91,16 @@ final class StatisticsTable {
     }
   }
 
-  /** Knuth's two-sum gives the exact rounding error without a branch. */
   private static void addToSum(double[] cells, int offset, double number) {
-    double oldSum = cells[offset + SUM];
+    cells[offset + SUM_ERROR] += computeRoundingError(cells[offset + SUM], number);
+    cells[offset + SUM] += number;
+  }
+
+  /** Knuth's two-sum gives the exact rounding error of an addition without a branch. */
+  private static double computeRoundingError(double oldSum, double number) {
     double sum = oldSum + number;
     double addedPart = sum - oldSum;
-    cells[offset + SUM] = sum;
-    cells[offset + SUM_ERROR] += (oldSum - (sum - addedPart)) + (number - addedPart);
+    return (oldSum - (sum - addedPart)) + (number - addedPart);
   }
 
   Summary exportSummary() {

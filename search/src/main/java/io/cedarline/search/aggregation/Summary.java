@@ -26,6 +26,14 @@ sealed interface Summary {
     }
   }
 
+  /** The counters of {@link KeywordCounts} that are not zero, for one owner. */
+  record Codes(int owner, int[] codes, int[] counts) implements Summary {
+    @Override
+    public long getSizeBytes() {
+      return OVERHEAD_BYTES + 2L * Integer.BYTES * codes.length;
+    }
+  }
+
   /** The cells of a {@link StatisticsTable}. */
   record Numbers(double[] cells) implements Summary {
     @Override

@@ -8,6 +8,7 @@ import io.cedarline.search.aggregation.BucketTable.Entry;
 import io.cedarline.search.aggregation.Partial.Buckets;
 import io.cedarline.search.query.QueryLimits;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -16,9 +17,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.internal.hppc.IntArrayList;
-import org.apache.lucene.internal.hppc.IntObjectHashMap;
-import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
@@ -43,7 +41,7 @@ final class TermsAggregator implements Aggregator {
   private final LongHashSet allCodes = new LongHashSet();
 
   /** Counts by resident code for each owner, which move to {@link #buckets} at the end. */
-  private final IntObjectHashMap<int[]> keywordCounts = new IntObjectHashMap<>();
+  private @Nullable KeywordCounts keywordCounts;
 
   TermsAggregator(TermsAggregation aggregation, CollectionContext context) {
     this.aggregation = aggregation;
@@ -91,18 +89,17 @@ final class TermsAggregator implements Aggregator {
           if (rows.getSoleOwner() == Rows.MIXED_OWNERS) {
             general.collectBatch(rows);
           } else {
-            int[] counts = getKeywordCounts(rows.getSoleOwner(), keywords.getCodeCount());
+            int[] counts = getKeywordCounts(keywords).getCounters(rows.getSoleOwner());
             source.getBatchColumns().readCodes(keywords, leaf, rows).countCodes(rows.count, counts);
           }
         });
   }
 
-  private int[] getKeywordCounts(int owner, int codeCount) {
-    if (!keywordCounts.containsKey(owner)) {
-      context.reserveBytes((long) Integer.BYTES * codeCount);
-      keywordCounts.put(owner, new int[codeCount]);
+  private KeywordCounts getKeywordCounts(ResidentKeywords keywords) {
+    if (keywordCounts == null) {
+      keywordCounts = new KeywordCounts(context, keywords.getCodeCount());
     }
-    return keywordCounts.get(owner);
+    return keywordCounts;
   }
 
   private Leaf openSingleLeaf(LeafReaderContext leaf, BucketTable.Leaf collector)
@@ -173,46 +170,42 @@ final class TermsAggregator implements Aggregator {
 
   /** Returns the sum of the counts of terms that get no bucket, because they cannot be reported. */
   private long drainKeywordCounts(int owner) {
-    int[] countsByCode = keywordCounts.get(owner);
-    if (countsByCode == null) {
+    if (keywordCounts == null
+        || !(keywordCounts.listCounts(owner)
+            instanceof Summary.Codes(_, int[] codes, int[] counts))) {
       return 0;
     }
-    IntArrayList codes = new IntArrayList();
-    LongArrayList counts = new LongArrayList();
-    for (int code = 0; code < countsByCode.length; code++) {
-      if (countsByCode[code] > 0) {
-        codes.add(code);
-        counts.add(countsByCode[code]);
-      }
-    }
-    long minCount = buckets.listCounts(owner).length == 0 ? findMinCount(counts.toArray()) : 0;
+    int[] counters = keywordCounts.getCounters(owner);
+    // A deleted document that a bucket has counted can make a counter negative.
+    long minCount =
+        buckets.hasBuckets(owner)
+            ? Long.MIN_VALUE
+            : findMinCount(Arrays.stream(counts).asLongStream().toArray());
     long omittedSum = 0;
-    for (int code : codes.toArray()) {
-      if (countsByCode[code] >= minCount) {
-        buckets.addDocuments(owner, code, countsByCode[code]);
-        countsByCode[code] = 0;
+    for (int i = 0; i < codes.length; i++) {
+      if (counts[i] >= minCount) {
+        buckets.addDocuments(owner, codes[i], counts[i]);
+        counters[codes[i]] = 0;
+      } else {
+        omittedSum += counts[i];
       }
-      omittedSum += countsByCode[code];
     }
     return omittedSum;
   }
 
   @Override
   public @Nullable Summarizer findSummarizer() throws IOException {
-    return aggregation.minDocumentCount() == 0
-        ? null
-        : buckets.findSummarizer(source.findSummaryKey(), this::flushKeywordCounts);
-  }
-
-  private void flushKeywordCounts() {
-    for (IntObjectHashMap.IntObjectCursor<int[]> counts : keywordCounts) {
-      for (int code = 0; code < counts.value.length; code++) {
-        if (counts.value[code] > 0) {
-          buckets.addDocuments(counts.key, code, counts.value[code]);
-        }
-      }
+    Summarizer general =
+        aggregation.minDocumentCount() == 0
+            ? null
+            : buckets.findSummarizer(source.findSummaryKey());
+    ResidentKeywords keywords = source.findKeywords();
+    if (general == null || keywords == null) {
+      return general;
     }
-    keywordCounts.clear();
+    KeywordCounts counts = getKeywordCounts(keywords);
+    return Summarizer.combine(
+        List.of(general, new Summarizer(List.of(), counts::exportSummary, counts::mergeSummary)));
   }
 
   @Override

@@ -26,6 +26,8 @@ final class BestCandidates {
 
   private final CandidateOrder order;
   private final int capacity;
+  private final FirstKeyBound minKeys;
+  private final FirstKeyBound maxKeys;
   private final @Nullable Candidate after;
   private final @Nullable GroupReader groups;
   private final List<Candidate> candidates = new ArrayList<>();
@@ -51,6 +53,8 @@ final class BestCandidates {
     this.capacity = capacity;
     this.after = after == null ? null : order.createPosition(after);
     this.groups = groups;
+    minKeys = new FirstKeyBound(order, Long.MIN_VALUE);
+    maxKeys = new FirstKeyBound(order, Long.MAX_VALUE);
     upperBounds = new Candidate[order.getSegmentCount()];
     lowerBounds = new Candidate[order.getSegmentCount()];
   }
@@ -63,8 +67,16 @@ final class BestCandidates {
     return bottom;
   }
 
-  @Nullable Candidate findPositionAfter() {
-    return after;
+  /**
+   * No document of {@code segment} with a lower first key is after the position to search after.
+   */
+  long getMinKey(Segment segment) {
+    return minKeys.getKey(after, segment);
+  }
+
+  /** No document of {@code segment} with a higher first key can be among the best. */
+  long getMaxKey(Segment segment) {
+    return maxKeys.getKey(bottom, segment);
   }
 
   /** Returns false if a document with {@code keys}, or higher ones, cannot be among the best. */

@@ -102,6 +102,14 @@ final class CandidateOrder implements Comparator<Candidate> {
     return getId(first).compareTo(getId(second));
   }
 
+  /** Returns the first key of {@code candidate} on the scale of {@code segment}. */
+  long translateFirstKey(Candidate candidate, Segment segment) {
+    TermKey key = termKeys[0];
+    return key == null || candidate.segmentIndex == segment.index()
+        ? candidate.keys[0]
+        : key.findKey(segment, getTerm(candidate, key, 0));
+  }
+
   private int compareTerms(Candidate first, Candidate second, TermKey key, int keyIndex) {
     int order = Long.compare(first.keys[keyIndex], second.keys[keyIndex]);
     return first.segmentIndex == second.segmentIndex

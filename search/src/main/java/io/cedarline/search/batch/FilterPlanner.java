@@ -64,6 +64,9 @@ final class FilterPlanner {
   /** A longer list of terms becomes one set, which is cached under the whole list. */
   private static final int MAX_SEPARATE_TERMS = 32;
 
+  /** Lucene skips most terms of a longer list in small segments, instead of looking each up. */
+  private static final int MAX_HASHED_TERMS = 2048;
+
   private static final int MIN_LAZILY_MERGED_COUNT = 3;
 
   /**
@@ -221,7 +224,8 @@ final class FilterPlanner {
           ValueTable table = view.findValueTable(field, segment);
           return table == null
               ? collectMatches(weight, segment)
-              : table.findDocuments(segment, values);
+              : table.findDocuments(
+                  segment, values, value -> planValue(field, value).findSet(segment));
         };
     return new SetFilter(key, view.getValues(key, loader), view.getSegments());
   }
@@ -411,8 +415,14 @@ final class FilterPlanner {
       PrefixDocuments key = new PrefixDocuments(prefix.getPrefix());
       return new SetFilter(key, key.findSets(view), view.getSegments());
     }
-    if (!(multiTerm instanceof TermInSetQuery set && set.getTermsCount() <= MAX_SEPARATE_TERMS)) {
+    if (!(multiTerm instanceof TermInSetQuery set && set.getTermsCount() <= MAX_HASHED_TERMS)) {
       return planCachedMatches(multiTerm, query);
+    }
+    if (set.getTermsCount() > MAX_SEPARATE_TERMS) {
+      SetKey.QueryMatches key = new SetKey.QueryMatches(set);
+      SegmentLoader<DocumentSet> loader =
+          view.createUnionLoader(set.getField(), set.getBytesRefIterator());
+      return new SetFilter(key, view.getValues(key, loader), view.getSegments());
     }
     List<SetFilter> terms = new ArrayList<>();
     BytesRefIterator iterator = set.getBytesRefIterator();

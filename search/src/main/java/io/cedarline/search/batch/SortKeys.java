@@ -1,5 +1,6 @@
 package io.cedarline.search.batch;
 
+import io.cedarline.search.column.ValueBounds;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.resident.DocumentOrder;
 import io.cedarline.search.resident.IdOrder;
@@ -33,6 +34,11 @@ final class SortKeys {
 
     /** Allows {@link #readKeys} to replace a key above {@code maxKey} with a higher one. */
     default void setMaxKey(long maxKey) {}
+
+    /** Returns a lower bound on the keys of {@code segment}. */
+    default long findMinKey(Segment segment) {
+      return Long.MIN_VALUE;
+    }
 
     /** Returns the order of the tiers that serve this key, if it can have tiers. */
     default @Nullable DocumentOrder findOrder() {
@@ -76,6 +82,13 @@ final class SortKeys {
 
   /** A value of a numeric field. */
   record Value(ValueOrder order, PerSegment<NumericColumn> columns) implements NumericKey {
+    @Override
+    public long findMinKey(Segment segment) {
+      ValueBounds bounds = Objects.requireNonNull(columns.get(segment)).getBounds();
+      long minKey = order.flip(order.descending() ? bounds.maximum() : bounds.minimum());
+      return bounds.hasMissing() ? Math.min(minKey, order.flip(order.missingValue())) : minKey;
+    }
+
     @Override
     public ValueOrder findOrder() {
       return order;

@@ -51,6 +51,15 @@ final class TermKey implements SortKeys.Key {
     }
   }
 
+  /** See {@link TermOrder.Reader#findKey}. */
+  long findKey(Segment segment, @Nullable BytesRef term) {
+    try {
+      return getReader(segment).findKey(term);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private TermOrder.Reader getReader(Segment segment) throws IOException {
     TermOrder.Reader reader = readers[segment.index()];
     if (reader == null) {

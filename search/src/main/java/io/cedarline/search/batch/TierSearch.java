@@ -200,11 +200,13 @@ final class TierSearch {
         tieTiers = new ValueTiersKey(set.getKey(), order, false).getTiers(view, set.getSets());
       }
       ValueTiers tiers = tieTiers.get(segment);
-      if (tiers == null) {
-        return scanSet(segment, set);
-      }
       float maxScore = scorer.computeMaxScore(new ScoreLimits(segment, set.coverRank, null));
-      addTieTier(segment, tiers, 0, maxScore);
+      if (tiers == null) {
+        // Ties usually break by routing hash, and then only the first shard's segments are scanned.
+        addStep(segment, maxScore, keys.get(1).findMinKey(segment), () -> scanSet(segment, set));
+      } else {
+        addTieTier(segment, tiers, 0, maxScore);
+      }
       return true;
     }
 

@@ -18,11 +18,8 @@ final class TopHits implements Scanner.Consumer {
   private final long[][] runKeys;
   private final long[] documentKeys;
 
-  /** Whether first keys compare across segments. Otherwise the next two bound nothing. */
+  /** Whether first keys compare across segments. Otherwise the threshold bounds nothing. */
   private final boolean hasNumericFirstKey;
-
-  /** No document with a lower first key is after the position to search after. */
-  private final long minKey;
 
   /** No document with a higher first key can be among the best. */
   private long threshold = Long.MAX_VALUE;
@@ -35,16 +32,14 @@ final class TopHits implements Scanner.Consumer {
     runKeys = new long[keys.size()][RUN_LENGTH];
     documentKeys = new long[keys.size()];
     hasNumericFirstKey = keys.getFirst() instanceof SortKeys.NumericKey;
-    Candidate after = best.findPositionAfter();
-    minKey = hasNumericFirstKey && after != null ? after.keys[0] : Long.MIN_VALUE;
   }
 
   List<SortKeys.Key> getKeys() {
     return keys;
   }
 
-  long getMinKey() {
-    return minKey;
+  long getMinKey(Segment segment) {
+    return best.getMinKey(segment);
   }
 
   /** Returns whether a document of {@code segment} with these first two keys could be a hit. */
@@ -111,10 +106,12 @@ final class TopHits implements Scanner.Consumer {
   private void offerRun(Segment segment, int length) {
     long[] firstKeys = runKeys[0];
     keys.getFirst().readKeys(segment, runDocuments, runScores, length, firstKeys);
+    long minKey = best.getMinKey(segment);
+    long maxKey = best.getMaxKey(segment);
     int count = 0;
     for (int i = 0; i < length; i++) {
       // One comparison for both bounds is predictable even if minKey is the median.
-      if (Long.compareUnsigned(firstKeys[i] - minKey, threshold - minKey) <= 0) {
+      if (Long.compareUnsigned(firstKeys[i] - minKey, maxKey - minKey) <= 0) {
         runDocuments[count] = runDocuments[i];
         runScores[count] = runScores[i];
         firstKeys[count++] = firstKeys[i];

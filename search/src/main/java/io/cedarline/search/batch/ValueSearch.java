@@ -1,6 +1,5 @@
 package io.cedarline.search.batch;
 
-import io.cedarline.search.column.ValueBounds;
 import io.cedarline.search.column.ValuePredicate;
 import io.cedarline.search.resident.DocumentOrder;
 import io.cedarline.search.resident.LeadingTies;
@@ -127,8 +126,9 @@ final class ValueSearch {
     void addFirstStep(Segment segment) throws IOException {
       ValueTiers tiers = findLeadingTiers(segment);
       if (tiers == null) {
-        untieredScans.add(
-            new Step(segment, findMinKey(segment), Long.MIN_VALUE, () -> scanSet(segment, set)));
+        // Documents arrive in order of time, so the newest hits need only a few segments.
+        long minKey = hits.getKeys().getFirst().findMinKey(segment);
+        untieredScans.add(new Step(segment, minKey, Long.MIN_VALUE, () -> scanSet(segment, set)));
         return;
       }
       KeyRange range = computeKeyRange(segment);
@@ -141,17 +141,6 @@ final class ValueSearch {
         }
       }
       addTier(new TieredSet(segment, set, tiers, range, null), tiers.findTier(range.minKey));
-    }
-
-    /** Documents arrive in order of time, so the newest hits need only a few segments. */
-    private long findMinKey(Segment segment) throws IOException {
-      if (!(order instanceof ValueOrder values)) {
-        return Long.MIN_VALUE;
-      }
-      ValueBounds bounds =
-          Objects.requireNonNull(view.getNumbers(values.field()).get(segment)).getBounds();
-      long minKey = values.flip(values.descending() ? bounds.maximum() : bounds.minimum());
-      return bounds.hasMissing() ? Math.min(minKey, values.flip(values.missingValue())) : minKey;
     }
 
     /** Words are too many, and each is searched too rarely, for more tiers to pay. */
@@ -210,7 +199,7 @@ final class ValueSearch {
 
   /** A required range of the sort field bounds the key, unless documents have several values. */
   private KeyRange computeKeyRange(Segment segment) throws IOException {
-    long minKey = hits.getMinKey();
+    long minKey = hits.getMinKey(segment);
     long maxKey = Long.MAX_VALUE;
     if (hits.getKeys().getFirst().findOrder() instanceof ValueOrder order) {
       for (Filter clause : filter.getRequired()) {

@@ -30,7 +30,7 @@ record BatchEvaluator(
     BatchSearcher batches,
     LuceneEvaluator lucene,
     IndexSchema schema,
-    AggregationCache aggregationCache)
+    @Nullable AggregationCache aggregationCache)
     implements Evaluator {
   @Override
   public TopDocs findTopHits(
@@ -90,9 +90,8 @@ record BatchEvaluator(
   @Override
   public Aggregated aggregateMatches(Query query, Supplier<AggregationCollector> collectorFactory)
       throws IOException {
-    MatchScan scan =
-        schema.getSettings().isRequestCacheEnabled() ? batches.planScan(query, false) : null;
-    return scan == null
+    MatchScan scan = aggregationCache == null ? null : batches.planScan(query, false);
+    return aggregationCache == null || scan == null
         ? Evaluator.super.aggregateMatches(query, collectorFactory)
         : aggregationCache.aggregateMatches(schema.getDefinition().uuid(), scan, collectorFactory);
   }

@@ -69,8 +69,7 @@ public final class SearchExecutor implements SegmentWarmer {
       List<SearchTarget> targets,
       QueryTimeout timeout,
       MemoryAccount memory) {
-    // The segments that only a point in time still holds must not displace current ones.
-    return execute(request, schema, epoch, targets, timeout, memory, request.pointInTime() == null);
+    return execute(request, schema, epoch, targets, timeout, memory, true);
   }
 
   QueryResult execute(
@@ -110,10 +109,7 @@ public final class SearchExecutor implements SegmentWarmer {
         schema,
         readers.stream().map(reader -> new ShardReader(reader, null)).toList(),
         view -> {
-          IndexSearcher searcher =
-              request.pointInTime() == null
-                  ? new ResidentIndexSearcher(view, schema, epoch, memory)
-                  : new DeterministicSearcher(view.getReader(), epoch);
+          IndexSearcher searcher = new ResidentIndexSearcher(view, schema, epoch, memory);
           searcher.setQueryCache(null);
           CompileContext context =
               new CompileContext(schema, searcher, request.nowMillis(), memory);
@@ -164,9 +160,15 @@ public final class SearchExecutor implements SegmentWarmer {
       throws IOException {
     ResidentIndexSearcher searcher = new ResidentIndexSearcher(view, schema, epoch, memory);
     BatchSearcher batches = new BatchSearcher(searcher, timeout);
+    // The old deletions of a point in time would invalidate the summaries of current searches.
+    boolean usesSummaries =
+        schema.getSettings().isRequestCacheEnabled() && request.pointInTime() == null;
     Evaluator evaluator =
         new BatchEvaluator(
-            batches, LuceneEvaluator.create(searcher, timeout, memory), schema, aggregationCache);
+            batches,
+            LuceneEvaluator.create(searcher, timeout, memory),
+            schema,
+            usesSummaries ? aggregationCache : null);
     CompileContext context = new CompileContext(schema, searcher, request.nowMillis(), memory);
     QueryResult result =
         new SearchExecution(request, targets, view.getUnion(), context, evaluator, memory).search();

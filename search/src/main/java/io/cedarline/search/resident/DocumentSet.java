@@ -5,10 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Accountable;
-import org.apache.lucene.util.BitSetIterator;
-import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +109,12 @@ public class DocumentSet implements Accountable {
     }
     FixedBitSet bits = new FixedBitSet(maxDoc);
     bits.or(iterator);
+    return fromBits(bits);
+  }
+
+  /** Takes ownership of {@code bits}, one for each document. Returns null if none is set. */
+  static @Nullable DocumentSet fromBits(FixedBitSet bits) {
+    int maxDoc = bits.length();
     int count = bits.cardinality();
     if (count == 0) {
       return null;
@@ -122,20 +125,10 @@ public class DocumentSet implements Accountable {
 
   /** Returns the union of the sets that {@code operands} have in {@code segment}, or null. */
   public static @Nullable DocumentSet mergeSets(
-      Segment segment, List<? extends PerSegment<? extends DocumentSet>> operands)
-      throws IOException {
-    DocIdSetBuilder union = new DocIdSetBuilder(segment.maxDoc());
-    for (PerSegment<? extends DocumentSet> sets : operands) {
-      DocumentSet set = sets.get(segment);
-      long[] words = set == null ? null : set.getExactWords();
-      if (set != null && words != null) {
-        FixedBitSet bits = new FixedBitSet(words, segment.maxDoc());
-        union.grow(set.getCount()).add(new BitSetIterator(bits, set.getCount()));
-      } else if (set != null) {
-        union.grow(set.getCount()).add(new IntsRef(set.toArray(), 0, set.getCount()));
-      }
-    }
-    return collect(union.build().iterator(), segment.maxDoc());
+      Segment segment, List<? extends PerSegment<? extends DocumentSet>> operands) {
+    SetBuilder union = new SetBuilder(segment.maxDoc());
+    operands.forEach(sets -> union.addSet(sets.get(segment)));
+    return union.build();
   }
 
   /** Returns every document of a segment. */

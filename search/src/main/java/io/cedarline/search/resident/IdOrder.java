@@ -14,12 +14,22 @@ public record IdOrder(boolean descending) implements TermOrder {
   @Override
   public Reader openReader(LeafReader segment) throws IOException {
     IdReader ids = new IdReader(segment);
-    int prefixLength = measureCommonPrefix(Terms.getTerms(segment, MetadataFields.ID));
+    Terms terms = Terms.getTerms(segment, MetadataFields.ID);
+    int prefixLength = measureCommonPrefix(terms);
     return new Reader() {
       @Override
       public long readKey(int doc) throws IOException {
         BytesRef id = ids.findId(doc);
         return id == null ? Long.MAX_VALUE : computeKey(id, prefixLength);
+      }
+
+      @Override
+      public long findKey(@Nullable BytesRef id) throws IOException {
+        boolean isBelowAll = id == null || id.compareTo(terms.getMin()) < 0;
+        if (id == null || isBelowAll || id.compareTo(terms.getMax()) > 0) {
+          return isBelowAll == descending ? Long.MAX_VALUE : Long.MIN_VALUE;
+        }
+        return computeKey(id, prefixLength);
       }
 
       @Override

@@ -77,6 +77,15 @@ public record KeywordOrder(
     }
 
     @Override
+    public long findKey(@Nullable BytesRef term) throws IOException {
+      if (term == null) {
+        return missingKey;
+      }
+      int position = values.lookupTerm(term);
+      return ((position >= 0 ? position : ~position) * keysPerOrdinal) ^ directionMask;
+    }
+
+    @Override
     public @Nullable BytesRef readTerm(int doc, long key) throws IOException {
       if (key == missingKey) {
         return null;

@@ -1,6 +1,8 @@
 package io.cedarline.search.resident;
 
 import java.io.IOException;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
@@ -15,19 +17,19 @@ import org.jspecify.annotations.Nullable;
 final class LuceneTermCursor implements TermCursor {
   static final int ESTIMATED_BYTES = 16 << 10;
 
-  private final Terms terms;
+  private final IndexReader.CacheKey core;
   private final TermsEnum iterator;
   private final DocAndFloatFeatureBuffer buffer = new DocAndFloatFeatureBuffer();
   private @Nullable PostingsEnum postings;
 
-  LuceneTermCursor(Terms terms) throws IOException {
-    this.terms = terms;
-    iterator = terms.iterator();
+  LuceneTermCursor(LeafReader segment, String field) throws IOException {
+    core = segment.getCoreCacheHelper().getKey();
+    iterator = Terms.getTerms(segment, field).iterator();
   }
 
   /** The readers that share a segment each have their own terms, and close them separately. */
-  boolean isOver(Terms candidate) {
-    return terms.equals(candidate);
+  boolean isOver(LeafReader segment) {
+    return core.equals(segment.getCoreCacheHelper().getKey());
   }
 
   /** Returns null if the field lacks {@code term}. */

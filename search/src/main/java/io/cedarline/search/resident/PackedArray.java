@@ -19,6 +19,9 @@ final class PackedArray {
   /** Reading this many elements before using them lets their cache misses overlap. */
   private static final int RUN_LENGTH = 256;
 
+  /** The processor prefetches elements that are on average closer than this. */
+  private static final int MAX_SEQUENTIAL_GAP = 32;
+
   /** So many bytes may be read from any element, or from the end of the last. */
   private static final int LEADING_LIST_BYTES = 2 * Long.BYTES;
 
@@ -148,7 +151,15 @@ final class PackedArray {
           counts[getChar(bytes, positions[i])]++;
         }
       }
-      default -> countInRuns(positions, count, counts);
+      default -> {
+        if (count > 0 && positions[count - 1] - positions[0] < (long) MAX_SEQUENTIAL_GAP * count) {
+          for (int i = 0; i < count; i++) {
+            counts[(int) get(positions[i])]++;
+          }
+        } else {
+          countInRuns(positions, count, counts);
+        }
+      }
     }
   }
 

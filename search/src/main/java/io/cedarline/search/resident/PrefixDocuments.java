@@ -7,7 +7,6 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +23,15 @@ public record PrefixDocuments(Term prefix) implements SetKey<DocumentSet> {
     if (iterator.seekCeil(prefix.bytes()) == TermsEnum.SeekStatus.END) {
       return null;
     }
-    DocIdSetBuilder documents = new DocIdSetBuilder(segment.maxDoc());
+    SetBuilder documents = new SetBuilder(segment.maxDoc());
     PostingsEnum postings = null;
     for (BytesRef term = iterator.term();
         term != null && StringHelper.startsWith(term, prefix.bytes());
         term = iterator.next()) {
       postings = iterator.postings(postings, PostingsEnum.NONE);
-      documents.add(postings);
+      documents.addIterator(postings);
     }
-    return postings == null
-        ? null
-        : DocumentSet.collect(documents.build().iterator(), segment.maxDoc());
+    return documents.build();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cedarline.search.resident;
 
+import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.resident.SegmentColumns.ColumnKey;
@@ -15,8 +16,9 @@ import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.Accountable;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefIterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,6 +183,23 @@ public final class ResidentView implements AutoCloseable {
                     DocumentSet.collect(term.openPostings(PostingsEnum.NONE), segment.maxDoc())));
   }
 
+  /** Returns a loader of the documents that have any of {@code terms}. */
+  public SegmentLoader<DocumentSet> createUnionLoader(String field, BytesRefIterator terms)
+      throws IOException {
+    List<TermSeeker> seekers = new ArrayList<>();
+    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+      seekers.add(new TermSeeker(new Term(field, term)));
+    }
+    return segment -> {
+      Cancellation.throwIfCancelled();
+      SetBuilder union = new SetBuilder(segment.maxDoc());
+      for (TermSeeker seeker : seekers) {
+        seeker.readTerm(segment, term -> union.addIterator(term.openPostings(PostingsEnum.NONE)));
+      }
+      return union.build();
+    };
+  }
+
   public PerSegment<DocumentSet> getDocuments(SetKey.AllDocuments key) throws IOException {
     return getValues(key, segment -> DocumentSet.createFull(segment.maxDoc()));
   }
@@ -308,8 +327,7 @@ public final class ResidentView implements AutoCloseable {
         hash = TermLookup.computeHash(term.bytes());
       }
       return lookups.length == 0
-          ? new LuceneTermCursor(Terms.getTerms(segment.reader(), term.field()))
-              .readTerm(term.bytes(), reader)
+          ? new LuceneTermCursor(segment.reader(), term.field()).readTerm(term.bytes(), reader)
           : ((TermLookup) lookups[segment.index()]).readTerm(segment.reader(), term, hash, reader);
     }
 

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +31,10 @@ abstract sealed class TermLookup permits TermFilter, TermTable {
 
   final <V> @Nullable V readFromLucene(LeafReader segment, Term term, Reader<V> reader)
       throws IOException {
-    Terms terms = Terms.getTerms(segment, term.field());
+
     LuceneTermCursor idle = idleCursor.getAndSet(null);
     LuceneTermCursor cursor =
-        idle != null && idle.isOver(terms) ? idle : new LuceneTermCursor(terms);
+        idle != null && idle.isOver(segment) ? idle : new LuceneTermCursor(segment, term.field());
     V value = cursor.readTerm(term.bytes(), reader);
     idleCursor.setRelease(cursor);
     return value;

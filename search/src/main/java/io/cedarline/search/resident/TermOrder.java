@@ -14,6 +14,9 @@ public sealed interface TermOrder extends DocumentOrder permits KeywordOrder, Id
   interface Reader {
     long readKey(int doc) throws IOException;
 
+    /** Returns a key such that lower ones sort before {@code term}, and higher ones after it. */
+    long findKey(@Nullable BytesRef term) throws IOException;
+
     /** Returns the term of {@code doc}, whose key is {@code key}, or null if it has none. */
     @Nullable BytesRef readTerm(int doc, long key) throws IOException;
   }

@@ -7,8 +7,6 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.LongArrayList;
-import org.apache.lucene.util.DocIdSetBuilder;
-import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -48,22 +46,46 @@ public final class ValueTable {
     return new ValueTable(field, builder);
   }
 
-  /** Returns null if no document of {@code segment}, this table's, has one of {@code targets}. */
-  public @Nullable DocumentSet findDocuments(Segment segment, long... targets) throws IOException {
-    DocIdSetBuilder matches = new DocIdSetBuilder(segment.maxDoc());
-    boolean hasMatches = false;
-    for (long target : targets) {
-      int index = Arrays.binarySearch(values, target);
-      if (Arrays.binarySearch(commonValues, target) >= 0) {
-        PointLookup.addDocuments(segment, field, target, matches);
-        hasMatches = true;
-      } else if (index >= 0) {
-        int count = offsets[index + 1] - offsets[index];
-        matches.grow(count).add(new IntsRef(documents, offsets[index], count));
-        hasMatches = true;
+  /** Returns null if no document of {@code segment}, this table's, has {@code target}. */
+  @Nullable DocumentSet findDocuments(Segment segment, long target) throws IOException {
+    return Arrays.binarySearch(commonValues, target) >= 0
+        ? PointLookup.findDocuments(segment, field, target)
+        : findDocuments(segment, new long[] {target}, _ -> null);
+  }
+
+  /** The same for any of {@code targets}. {@code commonSets} supplies the common values. */
+  public @Nullable DocumentSet findDocuments(Segment segment, long[] targets, CommonSets commonSets)
+      throws IOException {
+    SetBuilder matches = new SetBuilder(segment.maxDoc());
+    int[] indices = searchValues(targets);
+    for (int i = 0; i < targets.length; i++) {
+      if (Arrays.binarySearch(commonValues, targets[i]) >= 0) {
+        matches.addSet(commonSets.findSet(targets[i]));
+      } else if (values.length > 0 && values[indices[i]] == targets[i]) {
+        matches.addDocuments(documents, offsets[indices[i]], offsets[indices[i] + 1]);
       }
     }
-    return hasMatches ? DocumentSet.collect(matches.build().iterator(), segment.maxDoc()) : null;
+    return matches.build();
+  }
+
+  /**
+   * Returns the index of the last value at or below each target, or 0. The binary searches advance
+   * together, so that their cache misses overlap.
+   */
+  private int[] searchValues(long[] targets) {
+    int[] indices = new int[targets.length];
+    for (int length = values.length; length > 1; length -= length / 2) {
+      for (int i = 0; i < targets.length; i++) {
+        indices[i] += values[indices[i] + length / 2] <= targets[i] ? length / 2 : 0;
+      }
+    }
+    return indices;
+  }
+
+  /** Finds the documents of a value that the table does not hold. */
+  @FunctionalInterface
+  public interface CommonSets {
+    @Nullable DocumentSet findSet(long value) throws IOException;
   }
 
   /** Lucene visits the points of one dimension in ascending order. */

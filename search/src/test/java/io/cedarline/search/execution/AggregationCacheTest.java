@@ -34,6 +34,7 @@ class AggregationCacheTest {
           "{'bool':{'filter':[{'term':{'sold':false}},{'range':{'price':{'gte':-25}}}]}}",
           "{'bool':{'filter':{'term':{'sold':false}},'must_not':{'range':{'price':{'gte':-25}}}}}");
   private static final String PRICE_STATISTICS = "{'stats':{'field':'price'}}";
+  private static final String PRICE_SPREAD = "{'extended_stats':{'field':'price'}}";
   private static final List<String> AGGREGATIONS =
       List.of(
           "{'terms':{'field':'tags','size':3}}",
@@ -45,7 +46,8 @@ class AggregationCacheTest {
           "{'histogram':{'field':'price','interval':25},'aggs':{'b':{'terms':{'field':'sold'}}}}",
           "{'filter':{'term':{'tags':'t0'}},'aggs':{'b':{'terms':{'field':'brand'}}}}",
           "{'filter':{'term':{'tags':'t1'}},'aggs':{'b':{'terms':{'field':'brand'}}}}",
-          PRICE_STATISTICS);
+          PRICE_STATISTICS,
+          PRICE_SPREAD);
 
   private final Random random = new Random(1);
   @TempDir Path directory;
@@ -134,7 +136,7 @@ class AggregationCacheTest {
       assertThat(AGGREGATIONS)
           .filteredOn(
               aggregation -> !compareOnAllDocuments(shards, shards.getTargets(), aggregation))
-          .containsExactly(PRICE_STATISTICS);
+          .containsExactly(PRICE_STATISTICS, PRICE_SPREAD);
     }
   }
 

@@ -40,7 +40,8 @@ class StorefrontShapesTest {
           {'properties': {'title': {'type': 'text'}, 'body': {'type': 'text'},
             'active': {'type': 'boolean'}, 'seller': {'type': 'long'}, 'labels': {'type': 'integer'},
             'category': {'type': 'keyword'}, 'sales': {'type': 'long'}, 'sku': {'type': 'keyword'},
-            'location': {'type': 'geo_point'}, 'stores': {'type': 'geo_point'}}}
+            'location': {'type': 'geo_point'}, 'stores': {'type': 'geo_point'},
+            'tags': {'type': 'keyword'}}}
           """);
 
   private static final List<String> TEXT_OPTIONS =
@@ -138,6 +139,44 @@ class StorefrontShapesTest {
                     pick(List.of("sales", "sku"), random)));
   }
 
+  @Test
+  void pagesAfterAStringEqualExhaustiveEvaluation() {
+    compareSearches(
+        random -> {
+          String field = pick(List.of("sku", "tags", "_id"), random);
+          String value =
+              switch (field) {
+                case "sku" -> Long.toHexString(random.nextLong());
+                case "tags" -> "t" + createSeller(random);
+                default ->
+                    pick(List.of("c", "d", "d", "d", "d", "e"), random)
+                        + random.nextInt(DOCUMENT_COUNT);
+              };
+          return "{'query':{'term':{'category':'c%d'}},'sort':[{'%s':'%s'},'sales'],'search_after':[%s,100]}"
+              .formatted(
+                  random.nextInt(1, 4),
+                  field,
+                  pick(List.of("asc", "desc"), random),
+                  field.equals("tags") && random.nextInt(4) == 0 ? "null" : "'" + value + "'");
+        });
+  }
+
+  @Test
+  void tiesOfPrefixesEqualExhaustiveEvaluation() {
+    compareSearches(
+        random ->
+            "{'query':{'multi_match':{'query':'w%d','fields':['title^2','body'],'type':'bool_prefix'}},'sort':['_score',%s]}"
+                .formatted(
+                    random.nextInt(1, 60),
+                    pick(
+                        List.of(
+                            "'_doc'",
+                            "'sales'",
+                            "{'sales':'desc'}",
+                            "{'labels':{'missing':'_first'}}"),
+                        random)));
+  }
+
   /** Each request runs with several limits of the total, and so also on data that it has loaded. */
   private static void compareSearches(Function<Random, String> bodyFactory) {
     Random random = new Random(2);
@@ -177,6 +216,9 @@ class StorefrontShapesTest {
         IntStream.range(0, pick(List.of(1, 8, 30, 300), random))
             .mapToObj(_ -> createSeller(random))
             .toList();
+    if (random.nextInt(3) == 0) {
+      return "{'terms':{'tags':%s}}".formatted(values.stream().map("'t%d'"::formatted).toList());
+    }
     return "{'terms':{'%s':%s}}".formatted(pick(List.of("seller", "labels"), random), values);
   }
 
@@ -214,6 +256,7 @@ class StorefrontShapesTest {
       labels.add(createSeller(random));
       addPoint(random, stores.addArray());
     }
+    labels.forEach(label -> source.withArray("tags").add("t" + label));
     return source;
   }
 
