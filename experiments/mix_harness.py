@@ -59,7 +59,9 @@ class Parameters:
         return self.random.random() < probability
 
     def draw_weighted(self, weights_by_value: dict[T, int]) -> T:
-        return self.random.choices(list(weights_by_value), list(weights_by_value.values()))[0]
+        return self.random.choices(
+            list(weights_by_value), list(weights_by_value.values())
+        )[0]
 
     def draw_document(self) -> Json:
         """Draws from a mixture of a log-uniform (Zipf-like) and a uniform distribution."""
@@ -87,7 +89,9 @@ class Parameters:
 
     def draw_partial_text(self) -> str:
         """Returns query text whose last word is truncated to two or more characters."""
-        *words, last_word = self.draw_text().split()[: self.draw_weighted({1: 50, 2: 38, 3: 12})]
+        *words, last_word = self.draw_text().split()[
+            : self.draw_weighted({1: 50, 2: 38, 3: 12})
+        ]
         prefix_length = self.random.randint(2, max(2, len(last_word)))
         return " ".join([*words, last_word[:prefix_length]])
 
@@ -104,18 +108,26 @@ class Parameters:
         price_steps = self.listing["price"] / 500
         bounds = {"lte": 500 * math.ceil(price_steps * self.random.uniform(1.1, 2.5))}
         if self.draw_boolean(0.5):
-            bounds["gte"] = 500 * math.floor(price_steps * self.random.uniform(0.3, 0.9))
+            bounds["gte"] = 500 * math.floor(
+                price_steps * self.random.uniform(0.3, 0.9)
+            )
         return {"range": {"price": bounds}}
 
     def draw_age_filter(self, weights_by_days: dict[int, int]) -> Json:
         """Counts days from the newest sampled listing, because generated dates are fixed."""
         age_millis = self.draw_weighted(weights_by_days) * DAY_MILLIS
-        return {"range": {"created_at": {"gte": self.sample.newest_day_millis - age_millis}}}
+        return {
+            "range": {"created_at": {"gte": self.sample.newest_day_millis - age_millis}}
+        }
 
     def draw_category_filter(self, department_probability: float) -> Json:
         department_id, category_id = self.listing["shop"]["category_path"]
         is_department = self.draw_boolean(department_probability)
-        return {"term": {"shop.category_path": department_id if is_department else category_id}}
+        return {
+            "term": {
+                "shop.category_path": department_id if is_department else category_id
+            }
+        }
 
     def draw_origin(self) -> Json:
         return {
@@ -142,12 +154,16 @@ class Parameters:
     def draw_facet_filters(
         self, fields: Sequence[str], weights_by_count: dict[int, int]
     ) -> dict[str, Json]:
-        selected_fields = self.random.sample(fields, self.draw_weighted(weights_by_count))
+        selected_fields = self.random.sample(
+            fields, self.draw_weighted(weights_by_count)
+        )
         return {field: self.draw_facet_filter(field) for field in selected_fields}
 
 
 def build_terms_aggregations(fields: Sequence[str], bucket_count: int) -> Json:
-    return {field: {"terms": {"field": field, "size": bucket_count}} for field in fields}
+    return {
+        field: {"terms": {"field": field, "size": bucket_count}} for field in fields
+    }
 
 
 @dataclass(frozen=True)
@@ -195,7 +211,9 @@ class IndexClient:
             content = response.read().decode()
         except (OSError, http.client.HTTPException) as error:
             self.connection.close()
-            raise RequestError(f"POST {self.target.url}{path} failed: {error!r}") from error
+            raise RequestError(
+                f"POST {self.target.url}{path} failed: {error!r}"
+            ) from error
         if response.status != 200:
             raise RequestError(
                 f"POST {self.target.url}{path} returned {response.status}: {content[:400]}"
@@ -204,7 +222,9 @@ class IndexClient:
         return result
 
     def run_search(self, body: Json) -> Json:
-        query_string = "?request_cache=false" if self.target.disable_request_cache else ""
+        query_string = (
+            "?request_cache=false" if self.target.disable_request_cache else ""
+        )
         response = self.post_json(f"_search{query_string}", body)
         if response["timed_out"] or response["_shards"]["failed"]:
             raise RequestError(
@@ -219,26 +239,37 @@ def fetch_sample(target: Target, sample_size: int, seed: int) -> Sample:
     documents: list[Json] = []
     with closing(IndexClient(target)) as client:
         document_count = client.post_json("_count", {})["count"]
-        numbers = Random(seed).sample(range(document_count), min(sample_size, document_count))
+        numbers = Random(seed).sample(
+            range(document_count), min(sample_size, document_count)
+        )
         for start in range(0, len(numbers), MGET_BATCH_SIZE):
             ids = [f"L{number}" for number in numbers[start : start + MGET_BATCH_SIZE]]
             response = client.post_json("_mget", {"ids": ids})
-            documents.extend(document for document in response["docs"] if document.get("found"))
+            documents.extend(
+                document for document in response["docs"] if document.get("found")
+            )
     if not documents or "shop" not in documents[0]["_source"]:
         raise RequestError(f"index {target.index_name} contains no storefront listings")
-    print(f"Sampled {len(documents)} of {document_count} listings from {target.url}.", flush=True)
+    print(
+        f"Sampled {len(documents)} of {document_count} listings from {target.url}.",
+        flush=True,
+    )
     sources_by_category: dict[str, list[Json]] = {}
     for document in documents:
         source = document["_source"]
         sources_by_category.setdefault(source["category"], []).append(source)
     newest_millis = max(document["_source"]["created_at"] for document in documents)
-    return Sample(documents, sources_by_category, newest_millis // DAY_MILLIS * DAY_MILLIS)
+    return Sample(
+        documents, sources_by_category, newest_millis // DAY_MILLIS * DAY_MILLIS
+    )
 
 
 # Background edits
 
 
-def send_edits(target: Target, sample: Sample, edit_rate: int, seed: int, stop: Event) -> float:
+def send_edits(
+    target: Target, sample: Sample, edit_rate: int, seed: int, stop: Event
+) -> float:
     """Sends `edit_rate` price updates per second until `stop` is set. Returns the actual rate."""
     parameters = Parameters(sample, Random(f"{seed}/edits"))
     start_time, edit_count = time.monotonic(), 0
@@ -247,9 +278,16 @@ def send_edits(target: Target, sample: Sample, edit_rate: int, seed: int, stop: 
             lines: list[Json] = []
             for _ in range(EDIT_BATCH_SIZE):
                 document = parameters.draw_document()
-                price = round(document["_source"]["price"] * parameters.random.uniform(0.7, 1.3))
-                lines += [{"update": {"_id": document["_id"]}}, {"doc": {"price": price}}]
-            response = client.post_text("_bulk", "".join(f"{json.dumps(line)}\n" for line in lines))
+                price = round(
+                    document["_source"]["price"] * parameters.random.uniform(0.7, 1.3)
+                )
+                lines += [
+                    {"update": {"_id": document["_id"]}},
+                    {"doc": {"price": price}},
+                ]
+            response = client.post_text(
+                "_bulk", "".join(f"{json.dumps(line)}\n" for line in lines)
+            )
             for item in response["items"]:
                 # A sampled listing can expire during the run, which gives status 404.
                 if item["update"]["status"] not in (200, 404):
@@ -259,7 +297,9 @@ def send_edits(target: Target, sample: Sample, edit_rate: int, seed: int, stop: 
 
 
 @contextmanager
-def run_edits(target: Target, sample: Sample, edit_rate: int, seed: int) -> Iterator[None]:
+def run_edits(
+    target: Target, sample: Sample, edit_rate: int, seed: int
+) -> Iterator[None]:
     """Sends `edit_rate` edits per second from a background thread while the context is open."""
     if edit_rate == 0:
         yield
@@ -310,15 +350,26 @@ COUNT_COLUMNS = ["searches", "failures", "mean_hits", "mean_total"]
 
 
 def print_row(name: str, cells: Sequence[str | int | float]) -> None:
-    columns = [f"{cell:13.1f}" if isinstance(cell, float) else f"{cell:>13}" for cell in cells]
+    columns = [
+        f"{cell:13.1f}" if isinstance(cell, float) else f"{cell:>13}" for cell in cells
+    ]
     print(f"{name:18}{''.join(columns)}", flush=True)
 
 
-def print_counts(name: str, counts: SearchCounts, extra_cells: Sequence[int | float]) -> None:
+def print_counts(
+    name: str, counts: SearchCounts, extra_cells: Sequence[int | float]
+) -> None:
     mean_hits = counts.compute_mean(counts.returned_hit_count)
     mean_total = counts.compute_mean(counts.total_hit_count)
     print_row(
-        name, [counts.success_count, counts.failure_count, mean_hits, mean_total, *extra_cells]
+        name,
+        [
+            counts.success_count,
+            counts.failure_count,
+            mean_hits,
+            mean_total,
+            *extra_cells,
+        ],
     )
     if counts.first_error:
         print(f"{name}: {counts.first_error}", file=sys.stderr)
@@ -342,7 +393,9 @@ def run_closed_loop(
     deadline = time.monotonic() + duration_seconds
     with closing(IndexClient(target)) as client:
         while time.monotonic() < deadline:
-            body = random.choices(kinds, weights)[0].build_body(Parameters(worker_sample, random))
+            body = random.choices(kinds, weights)[0].build_body(
+                Parameters(worker_sample, random)
+            )
             try:
                 counts.record_response(client.run_search(body))
             except RequestError as error:
@@ -375,7 +428,9 @@ def measure_idle_cores(pids: list[int], duration_seconds: float) -> float:
     """Returns the CPU seconds per second that `pids` use while no search is sent."""
     start_cpu_seconds, start_time = read_cpu_seconds(pids), time.monotonic()
     time.sleep(duration_seconds)
-    return (read_cpu_seconds(pids) - start_cpu_seconds) / (time.monotonic() - start_time)
+    return (read_cpu_seconds(pids) - start_cpu_seconds) / (
+        time.monotonic() - start_time
+    )
 
 
 def measure_server(
@@ -386,8 +441,12 @@ def measure_server(
         options.concurrency, initializer=initialize_worker, initargs=(sample,)
     ) as pool:
 
-        def run_phase(name: str, kinds: list[RequestKind], duration_seconds: float) -> SearchCounts:
-            seeds = [f"{options.seed}/{name}/{index}" for index in range(options.concurrency)]
+        def run_phase(
+            name: str, kinds: list[RequestKind], duration_seconds: float
+        ) -> SearchCounts:
+            seeds = [
+                f"{options.seed}/{name}/{index}" for index in range(options.concurrency)
+            ]
             futures = [
                 pool.submit(run_closed_loop, target, kinds, seed, duration_seconds)
                 for seed in seeds
@@ -407,32 +466,55 @@ def measure_server(
         if options.kind_seconds > 0:
             phases += [(kind.name, [kind], options.kind_seconds) for kind in mix]
         for name, kinds, duration_seconds in phases:
-            start_cpu_seconds, start_time = read_cpu_seconds(options.pids), time.monotonic()
+            start_cpu_seconds, start_time = (
+                read_cpu_seconds(options.pids),
+                time.monotonic(),
+            )
             counts = run_phase(name, kinds, duration_seconds)
             cpu_seconds = read_cpu_seconds(options.pids) - start_cpu_seconds
             elapsed_seconds = time.monotonic() - start_time
             search_rate = counts.success_count / elapsed_seconds
             gross_micros = counts.compute_mean(1e6 * cpu_seconds)
-            net_micros = counts.compute_mean(1e6 * (cpu_seconds - idle_cores * elapsed_seconds))
+            net_micros = counts.compute_mean(
+                1e6 * (cpu_seconds - idle_cores * elapsed_seconds)
+            )
             print_counts(name, counts, [search_rate, gross_micros, net_micros])
             failure_count += counts.failure_count
 
     final_idle_cores = measure_idle_cores(options.pids, options.idle_seconds)
-    print(f"Idle baseline: {idle_cores:.3f} cores (subtracted); {final_idle_cores:.3f} at the end.")
+    print(
+        f"Idle baseline: {idle_cores:.3f} cores (subtracted); {final_idle_cores:.3f} at the end."
+    )
     return failure_count == 0
 
 
 # Response comparison
 
 COMPARED_PARTS = ["total", "aggregations", "sort_values", "scores"]
+IGNORED_KEYS = {"doc_count_error_upper_bound", "meta", "_index"}
 
 
-def extract_compared_parts(response: Json) -> Json:
+def require_exact_buckets(parent: Json) -> None:
+    """Raises `shard_size` in all aggregations, because OpenSearch truncates each shard's terms."""
+    for aggregation in parent.get("aggs", {}).values():
+        if "terms" in aggregation:
+            aggregation["terms"]["shard_size"] = 50_000
+        require_exact_buckets(aggregation)
+
+
+def extract_compared_parts(response: Json, sort: list[Any]) -> Json:
     hits = response["hits"]["hits"]
     return {
         "total": response["hits"].get("total"),
         "aggregations": response.get("aggregations"),
-        "sort_values": [hit.get("sort") for hit in hits],
+        "sort_values": [
+            [
+                value
+                for index, value in enumerate(hit.get("sort", []))
+                if sort[index] != "_score"
+            ]
+            for hit in hits
+        ],
         "scores": [hit["_score"] for hit in hits],
     }
 
@@ -440,12 +522,15 @@ def extract_compared_parts(response: Json) -> Json:
 def find_difference(first: Any, second: Any, path: str) -> str | None:
     """Describes the first difference between two JSON values, or returns None."""
     if isinstance(first, dict) and isinstance(second, dict):
-        keys = sorted((first.keys() | second.keys()) - {"doc_count_error_upper_bound", "meta"})
+        keys = sorted((first.keys() | second.keys()) - IGNORED_KEYS)
         children = [(first.get(key), second.get(key), f"{path}.{key}") for key in keys]
     elif isinstance(first, list) and isinstance(second, list):
         if len(first) != len(second):
             return f"{path}: length {len(first)} != {len(second)}"
-        children = [(value, second[index], f"{path}[{index}]") for index, value in enumerate(first)]
+        children = [
+            (value, second[index], f"{path}[{index}]")
+            for index, value in enumerate(first)
+        ]
     else:
         is_equal = first == second
         if isinstance(first, float) and isinstance(second, float):
@@ -464,37 +549,55 @@ def compare_servers(
     """Prints difference counts by kind. Returns whether nothing failed and only scores differed."""
     is_equivalent = True
     print_row("kind", [*COUNT_COLUMNS, *COMPARED_PARTS])
-    with closing(IndexClient(target)) as client, closing(IndexClient(other_target)) as other_client:
+    with (
+        closing(IndexClient(target)) as client,
+        closing(IndexClient(other_target)) as other_client,
+    ):
         for kind in mix:
             random = Random(f"{options.seed}/compare/{kind.name}")
             counts = SearchCounts()
             difference_counts: Counter[str] = Counter()
             for _ in range(options.requests_per_kind):
                 body = kind.build_body(Parameters(sample, random))
+                require_exact_buckets(body)
                 try:
                     responses = [client.run_search(body), other_client.run_search(body)]
                 except RequestError as error:
                     counts.record_failure(error)
                     continue
                 counts.record_response(responses[0])
-                parts, other_parts = map(extract_compared_parts, responses)
+                parts, other_parts = (
+                    extract_compared_parts(response, body.get("sort", []))
+                    for response in responses
+                )
                 for part in COMPARED_PARTS:
-                    if difference := find_difference(parts[part], other_parts[part], part):
+                    if difference := find_difference(
+                        parts[part], other_parts[part], part
+                    ):
                         difference_counts[part] += 1
-                        print(f"{kind.name}: {difference} for {json.dumps(body)}", file=sys.stderr)
-            print_counts(kind.name, counts, [difference_counts[part] for part in COMPARED_PARTS])
+                        print(
+                            f"{kind.name}: {difference} for {json.dumps(body)}",
+                            file=sys.stderr,
+                        )
+            print_counts(
+                kind.name, counts, [difference_counts[part] for part in COMPARED_PARTS]
+            )
             if counts.failure_count or difference_counts.keys() - {"scores"}:
                 is_equivalent = False
     return is_equivalent
 
 
-def record_requests(mix: list[RequestKind], sample: Sample, options: argparse.Namespace) -> None:
+def record_requests(
+    mix: list[RequestKind], sample: Sample, options: argparse.Namespace
+) -> None:
     """Writes one file of request bodies for each kind, for ReplayRequests.java."""
     for kind in mix:
         random = Random(f"{options.seed}/record/{kind.name}")
         with (options.output_directory / kind.name).open("w") as output:
             for _ in range(options.requests_per_kind):
-                print(json.dumps(kind.build_body(Parameters(sample, random))), file=output)
+                print(
+                    json.dumps(kind.build_body(Parameters(sample, random))), file=output
+                )
 
 
 # Command line
@@ -527,20 +630,32 @@ def parse_options() -> argparse.Namespace:
     common.add_argument("--index", required=True)
     common.add_argument("--seed", type=int, default=1)
     common.add_argument("--sample-size", type=parse_positive_integer, default=50_000)
-    common.add_argument("--no-request-cache", action="store_true", help="send request_cache=false")
+    common.add_argument(
+        "--no-request-cache", action="store_true", help="send request_cache=false"
+    )
 
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
-    measure = commands.add_parser("measure", parents=[common], help="measure CPU time per search")
+    measure = commands.add_parser(
+        "measure", parents=[common], help="measure CPU time per search"
+    )
     measure.add_argument(
-        "--pid", dest="pids", type=parse_pids, required=True, help="comma-separated server PIDs"
+        "--pid",
+        dest="pids",
+        type=parse_pids,
+        required=True,
+        help="comma-separated server PIDs",
     )
     measure.add_argument("--concurrency", type=parse_positive_integer, default=16)
     measure.add_argument("--warmup-seconds", type=parse_positive_integer, default=60)
     measure.add_argument("--idle-seconds", type=parse_positive_integer, default=15)
     measure.add_argument("--mix-seconds", type=parse_positive_integer, default=60)
-    measure.add_argument("--edit-rate", type=int, default=0, help="price updates per second")
-    measure.add_argument("--kind-seconds", type=int, default=5, help="0 skips the per-kind phases")
+    measure.add_argument(
+        "--edit-rate", type=int, default=0, help="price updates per second"
+    )
+    measure.add_argument(
+        "--kind-seconds", type=int, default=5, help="0 skips the per-kind phases"
+    )
 
     compare = commands.add_parser(
         "compare", parents=[common], help="compare two servers' responses"
@@ -549,9 +664,13 @@ def parse_options() -> argparse.Namespace:
     compare.add_argument("--other-index", help="default: the value of --index")
     compare.add_argument("--requests-per-kind", type=parse_positive_integer, default=50)
 
-    record = commands.add_parser("record", parents=[common], help="write request bodies to files")
+    record = commands.add_parser(
+        "record", parents=[common], help="write request bodies to files"
+    )
     record.add_argument("--output-directory", type=Path, required=True)
-    record.add_argument("--requests-per-kind", type=parse_positive_integer, default=4000)
+    record.add_argument(
+        "--requests-per-kind", type=parse_positive_integer, default=4000
+    )
     return parser.parse_args()
 
 

@@ -47,7 +47,7 @@ class TermTableTest {
   }
 
   private static void compareWithLucene(TermLookup lookup, LeafReader segment) throws IOException {
-    LuceneTermCursor lucene = new LuceneTermCursor(segment.terms("title"));
+    LuceneTermCursor lucene = new LuceneTermCursor(segment, "title");
     for (int i = 0; i < TERM_COUNT; i++) {
       Term term = new Term("title", "w" + i);
       long hash = TermLookup.computeHash(term.bytes());
