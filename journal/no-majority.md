@@ -31,3 +31,12 @@ but the leader was remembered for each shard. A call now forgets a silent leader
 
 **Suspect voters.** A rebooted voter answers, but forms no majority with just one other. From feature level 3 it says so in its answer, and the coordinator applies the
 election's own rule. A node that answers but has lost its replica still counts, so those writes wait for the timeout.
+
+## A slow node is not a lost one (writes-9)
+
+Two loads into 16 saturated nodes without replicas ended with 500 `outcome_unknown`. Their logs were not kept, but the simulator shows two ways to that answer.
+
+- A load has no keys, so its client cannot resolve an unknown outcome. Failing early turned a pause of 2 s into a permanent error, although the bulk allowed two minutes.
+  A keyless write that may have been applied now waits. Only those sent in the first 2 s of an outage do; later ones get the 503 before they are sent.
+- A probe that was answered after its timeout of 1 s left the node silent for 30 s, however many writes it answered. The next write that took 200 ms started
+  another probe, and failed 40 ms later. The answer to any call now ends the silence.

@@ -225,6 +225,11 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
   }
 
   @Override
+  public boolean isRepeatable() {
+    return !getRequest().key().generated();
+  }
+
+  @Override
   public void complete(WriteOutcome response, boolean uncertain) {
     if (response instanceof WriteOutcome.Refused refused) {
       // A shard checks its fence after the key, so that refusal covers the earlier attempts too.

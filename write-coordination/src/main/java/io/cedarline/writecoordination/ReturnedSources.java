@@ -93,6 +93,11 @@ final class ReturnedSources {
     }
 
     @Override
+    public boolean isRepeatable() {
+      return part.isRepeatable();
+    }
+
+    @Override
     public void complete(R response, boolean uncertain) {
       hasUncertainAttempt |= uncertain;
       Optional<WriteOutcome> outcome = rpc.toOutcome.apply(response);

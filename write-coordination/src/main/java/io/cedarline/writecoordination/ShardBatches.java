@@ -37,6 +37,11 @@ record ShardBatches<Q, R>(
 
     Q getRequest();
 
+    /** Returns whether the client can safely repeat this part after an unknown outcome. */
+    default boolean isRepeatable() {
+      return true;
+    }
+
     void complete(R response, boolean uncertain);
 
     void fail(CedarlineException error, boolean uncertain);
@@ -98,7 +103,8 @@ record ShardBatches<Q, R>(
       ShardId shard, List<? extends Part<Q, R>> parts, boolean uncertain) {
     List<Q> requests = parts.stream().map(Part::getRequest).toList();
     return directory
-        .callIfAvailable(shard, rpc, requests, deadline, uncertain)
+        .callIfAvailable(
+            shard, rpc, requests, deadline, uncertain, parts.stream().allMatch(Part::isRepeatable))
         .thenCompose(result -> handleResult(parts, result));
   }
 

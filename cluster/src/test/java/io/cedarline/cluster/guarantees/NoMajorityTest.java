@@ -97,6 +97,45 @@ class NoMajorityTest {
     assertWrite("delayed", 200, 3_000);
   }
 
+  /** Returns the only replica's node. Another node becomes the coordinator. */
+  private SimulatedNode startUnreplicatedShard() {
+    cluster = SimulatedCluster.start(1, 3);
+    GuaranteeFixture fixture =
+        new GuaranteeFixture(cluster, "{'settings': {'number_of_replicas': 0}}");
+    SimulatedNode leader = cluster.awaitLeader(fixture.getShards().getFirst());
+    coordinator =
+        cluster.getNodes().stream().filter(node -> node != leader).findFirst().orElseThrow();
+    assertWrite("before", 200, 1_000);
+    return leader;
+  }
+
+  private void pauseFor(SimulatedNode node, Duration duration) {
+    node.getRuntime().pause();
+    cluster.getScheduler().schedule(duration, () -> node.getRuntime().resume());
+  }
+
+  @Test
+  void keylessWriteThatWasSentWaitsForASlowLeader() {
+    pauseFor(startUnreplicatedShard(), Duration.ofSeconds(6));
+
+    WriteItem item = TestDocuments.createIndexItem(GuaranteeFixture.INDEX, "slow", "{}", null);
+    WriteResult result = cluster.await(TestDocuments.write(coordinator.getProcess(), item));
+
+    assertThat(TestDocuments.getStatus(result)).as("%s", result).isEqualTo(200);
+  }
+
+  @Test
+  void nodeThatAnswersWritesIsReachableAlthoughItsProbesTimeOut() {
+    SimulatedNode leader = startUnreplicatedShard();
+    cluster.getNetwork().setDelayFilter(packet -> packet.rpcName().equals("routing.probe"));
+
+    for (int i = 0; i < 3; i++) {
+      pauseFor(leader, Duration.ofMillis(500));
+      assertWrite("d" + i, 200, 1_000);
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+  }
+
   @Test
   void firstWriteIsRefusedAtOnceIfTheClusterStateKnowsTheLoss() {
     cluster = SimulatedCluster.start(1, 5);

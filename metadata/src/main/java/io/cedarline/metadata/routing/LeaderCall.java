@@ -52,6 +52,9 @@ final class LeaderCall<Q, R> {
   /** The call fails once a later round of probes finds no majority. */
   private long lastToleratedRound = Long.MAX_VALUE;
 
+  /** Whether the client can resolve an unknown outcome by repeating its request. */
+  private boolean isRepeatable;
+
   private String lastProblem = "no leader is known";
 
   LeaderCall(
@@ -75,7 +78,8 @@ final class LeaderCall<Q, R> {
     return result;
   }
 
-  CompletableFuture<CallResult<R>> startIfAvailable() {
+  CompletableFuture<CallResult<R>> startIfAvailable(boolean isRepeatable) {
+    this.isRepeatable = isRepeatable;
     tracker.forgetLeaderIf(directory::isUnreachable);
     lastToleratedRound = tracker.getRound();
     return start();
@@ -98,7 +102,7 @@ final class LeaderCall<Q, R> {
       result.complete(new CallResult.Split<>(isUncertain()));
     } else if (!directory.isRouted(shardId)) {
       finishUnrouted(shardId);
-    } else if (tracker.lacksMajoritySince(lastToleratedRound)) {
+    } else if (tracker.lacksMajoritySince(lastToleratedRound) && (isRepeatable || !isUncertain())) {
       fail(createNoMajorityError());
     } else if (leader != null && !openAttempts.contains(leader)) {
       send(leader);
@@ -137,6 +141,7 @@ final class LeaderCall<Q, R> {
       handleFailure(target, Futures.unwrap(failure));
       return;
     }
+    directory.recordAnswer(target);
     switch (reply) {
       case Reply.Success<R>(R value) ->
           result.complete(new CallResult.Completed<>(value, isUncertain()));

@@ -60,11 +60,21 @@ public final class LeaderDirectory {
     return new LeaderCall<>(this, getTracker(shardId), rpc, request, deadline, uncertain).start();
   }
 
-  /** Like {@link #call}, but fails as soon as the group is known to have no reachable majority. */
+  /**
+   * Like {@link #call}, but fails as soon as the group is known to have no reachable majority.
+   *
+   * @param isRepeatable whether the client can safely repeat the request. If not, a request that
+   *     may have taken effect waits for its outcome until {@code deadline}.
+   */
   public <Q, R> CompletableFuture<CallResult<R>> callIfAvailable(
-      ShardId shardId, ShardRpc<Q, R> rpc, Q request, Deadline deadline, boolean uncertain) {
+      ShardId shardId,
+      ShardRpc<Q, R> rpc,
+      Q request,
+      Deadline deadline,
+      boolean uncertain,
+      boolean isRepeatable) {
     return new LeaderCall<>(this, getTracker(shardId), rpc, request, deadline, uncertain)
-        .startIfAvailable();
+        .startIfAvailable(isRepeatable);
   }
 
   /**
@@ -214,9 +224,13 @@ public final class LeaderDirectory {
         .request(node, LeaderEndpoint.PROBE, new Envelope<>(shardId, Empty.INSTANCE), PROBE_TIMEOUT)
         .thenApply(
             reply -> {
-              probes.recordAnswer(node, stateSupplier.get());
+              recordAnswer(node);
               return reply;
             });
+  }
+
+  void recordAnswer(NodeId node) {
+    probes.recordAnswer(node, stateSupplier.get());
   }
 
   String describeGroup(ShardId shardId) {

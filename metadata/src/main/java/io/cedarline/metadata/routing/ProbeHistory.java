@@ -35,10 +35,16 @@ final class ProbeHistory {
     silences.put(node, new Silence(firstProbeNanos, nowNanos));
   }
 
-  synchronized void recordAnswer(NodeId node, ClusterState state) {
-    silences.remove(node);
-    if (!state.isLive(node)) {
-      returnedNodes.add(node);
+  /** The answer to any request counts, because that of a probe can come after its timeout. */
+  void recordAnswer(NodeId node, ClusterState state) {
+    if (state.isLive(node) && !silences.containsKey(node)) {
+      return;
+    }
+    synchronized (this) {
+      silences.remove(node);
+      if (!state.isLive(node)) {
+        returnedNodes.add(node);
+      }
     }
   }
 
