@@ -1,5 +1,7 @@
 package io.cedarline.common.codec;
 
+import java.util.Arrays;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -12,27 +14,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link BinaryWriter} encodes. One thread owns an instance. */
 public final class BinaryReader {
-  private final ByteBuffer buffer;
+  private final byte[] bytes;
+  private final int limit;
+  private int position;
 
   public BinaryReader(byte[] source) {
     this(source, 0, source.length);
   }
 
   public BinaryReader(byte[] source, int offset, int length) {
-    buffer = ByteBuffer.wrap(source, offset, length);
+    position = Objects.checkFromIndexSize(offset, length, source.length);
+    limit = offset + length;
+    bytes = source;
   }
 
-  private ByteBuffer require(int byteCount) {
-    if (byteCount < 0 || buffer.remaining() < byteCount) {
+  private void require(int byteCount) {
+    if (byteCount < 0 || limit - position < byteCount) {
       throw new CorruptDataException(
-          "expected " + byteCount + " more bytes, but " + buffer.remaining() + " remain");
+          "expected " + byteCount + " more bytes, but " + (limit - position) + " remain");
     }
-    return buffer;
+  }
+
+  /** Returns the offset of the next {@code byteCount} bytes. */
+  private int consumeBytes(int byteCount) {
+    require(byteCount);
+    position += byteCount;
+    return position - byteCount;
   }
 
   /** Returns the next byte, from 0 to 255. */
   public int readByte() {
-    return require(1).get() & 0xff;
+    return bytes[consumeBytes(1)] & 0xff;
   }
 
   public boolean readBoolean() {
@@ -44,11 +56,11 @@ public final class BinaryReader {
   }
 
   public int readInt() {
-    return require(Integer.BYTES).getInt();
+    return (int) BinaryWriter.INTS.get(bytes, consumeBytes(Integer.BYTES));
   }
 
   public long readLong() {
-    return require(Long.BYTES).getLong();
+    return (long) BinaryWriter.LONGS.get(bytes, consumeBytes(Long.BYTES));
   }
 
   public double readDouble() {
@@ -88,10 +100,8 @@ public final class BinaryReader {
   }
 
   public byte[] readRawBytes(int length) {
-    require(length);
-    byte[] value = new byte[length];
-    buffer.get(value);
-    return value;
+    int offset = consumeBytes(length);
+    return Arrays.copyOfRange(bytes, offset, offset + length);
   }
 
   public byte[] readBytes() {
@@ -100,9 +110,7 @@ public final class BinaryReader {
 
   public String readString() {
     int length = readLength();
-    int offset = buffer.position();
-    buffer.position(offset + length);
-    return new String(buffer.array(), offset, length, UTF_8);
+    return new String(bytes, consumeBytes(length), length, UTF_8);
   }
 
   public byte @Nullable [] readNullableBytes() {
@@ -149,12 +157,12 @@ public final class BinaryReader {
 
   /** Checks that all input was consumed. */
   public void expectEnd() {
-    if (buffer.hasRemaining()) {
-      throw new CorruptDataException(buffer.remaining() + " unexpected trailing bytes");
+    if (position < limit) {
+      throw new CorruptDataException(getRemainingByteCount() + " unexpected trailing bytes");
     }
   }
 
   public int getRemainingByteCount() {
-    return buffer.remaining();
+    return limit - position;
   }
 }

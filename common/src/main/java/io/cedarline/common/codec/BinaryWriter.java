@@ -1,5 +1,9 @@
 package io.cedarline.common.codec;
 
+import java.util.Objects;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -12,8 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes values, big-endian, into a growing array. One thread owns an instance. */
 public final class BinaryWriter {
+  static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private final LongConsumer growthListener;
-  private ByteBuffer buffer;
+  private byte[] bytes;
+  private int size;
 
   public BinaryWriter() {
     this(128);
@@ -26,21 +34,28 @@ public final class BinaryWriter {
   /** {@code growthListener} gets the bytes by which the array is about to grow, and may throw. */
   public BinaryWriter(int initialCapacity, LongConsumer growthListener) {
     this.growthListener = growthListener;
-    buffer = ByteBuffer.allocate(initialCapacity);
+    bytes = new byte[initialCapacity];
   }
 
-  private ByteBuffer reserve(int byteCount) {
-    if (buffer.remaining() < byteCount) {
-      int position = buffer.position();
-      int capacity = Math.max(Math.addExact(position, byteCount), buffer.capacity() * 2);
-      growthListener.accept((long) capacity - buffer.capacity());
-      buffer = ByteBuffer.wrap(Arrays.copyOf(buffer.array(), capacity)).position(position);
+  /** Returns the offset of the next {@code byteCount} bytes. It may replace {@link #bytes}. */
+  private int reserve(int byteCount) {
+    int offset = size;
+    if (bytes.length - offset < byteCount) {
+      growArray(byteCount);
     }
-    return buffer;
+    size = offset + byteCount;
+    return offset;
+  }
+
+  private void growArray(int byteCount) {
+    int capacity = Math.max(Math.addExact(size, byteCount), bytes.length * 2);
+    growthListener.accept((long) capacity - bytes.length);
+    bytes = Arrays.copyOf(bytes, capacity);
   }
 
   public BinaryWriter writeByte(int value) {
-    reserve(1).put((byte) value);
+    int offset = reserve(1);
+    bytes[offset] = (byte) value;
     return this;
   }
 
@@ -49,12 +64,14 @@ public final class BinaryWriter {
   }
 
   public BinaryWriter writeInt(int value) {
-    reserve(Integer.BYTES).putInt(value);
+    int offset = reserve(Integer.BYTES);
+    INTS.set(bytes, offset, value);
     return this;
   }
 
   public BinaryWriter writeLong(long value) {
-    reserve(Long.BYTES).putLong(value);
+    int offset = reserve(Long.BYTES);
+    LONGS.set(bytes, offset, value);
     return this;
   }
 
@@ -78,7 +95,9 @@ public final class BinaryWriter {
 
   /** Writes {@code length} bytes without a length prefix. */
   public BinaryWriter writeRawBytes(byte[] source, int offset, int length) {
-    reserve(length).put(source, offset, length);
+    Objects.checkFromIndexSize(offset, length, source.length);
+    int targetOffset = reserve(length);
+    System.arraycopy(source, offset, bytes, targetOffset, length);
     return this;
   }
 
@@ -118,19 +137,19 @@ public final class BinaryWriter {
 
   /** Discards the written bytes, and keeps the array. */
   public void clear() {
-    buffer.clear();
+    size = 0;
   }
 
   public int size() {
-    return buffer.position();
+    return size;
   }
 
   /** Returns the written bytes without copying. The view is valid until the next write. */
   public ByteBuffer toByteBuffer() {
-    return ByteBuffer.wrap(buffer.array(), 0, size());
+    return ByteBuffer.wrap(bytes, 0, size);
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(buffer.array(), size());
+    return Arrays.copyOf(bytes, size);
   }
 }
