@@ -1,5 +1,7 @@
 package io.cedarline.transport;
 
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.CorruptDataException;
@@ -68,16 +70,33 @@ record Frame(Kind kind, long requestId, BinaryReader body) {
   /** Returns a frame in an unpooled heap buffer, which may be dropped without a release. */
   static ByteBuf encode(Kind kind, long requestId, Consumer<BinaryWriter> bodyEncoder) {
     BinaryWriter output = new BinaryWriter(256);
+    append(output, kind, requestId, bodyEncoder);
+    return Unpooled.wrappedBuffer(output.toByteBuffer());
+  }
+
+  static void append(
+      BinaryWriter output, Kind kind, long requestId, Consumer<BinaryWriter> bodyEncoder) {
+    int offset = output.size();
     output.writeInt(0).writeInt(0).writeByte(kind.code).writeVarLong(requestId);
     bodyEncoder.accept(output);
-    if (output.size() > MAX_BYTES) {
+    int byteCount = output.size() - offset;
+    if (byteCount > MAX_BYTES) {
       throw new IllegalArgumentException(
-          "a frame of " + output.size() + " bytes exceeds the limit of " + MAX_BYTES);
+          "a frame of " + byteCount + " bytes exceeds the limit of " + MAX_BYTES);
     }
     ByteBuffer bytes = output.toByteBuffer();
-    bytes.putInt(0, output.size() - LENGTH_BYTES);
-    bytes.putInt(LENGTH_BYTES, computeChecksum(bytes.duplicate().position(HEADER_BYTES)));
-    return Unpooled.wrappedBuffer(bytes);
+    bytes.putInt(offset, byteCount - LENGTH_BYTES);
+    bytes.putInt(offset + LENGTH_BYTES, computeChecksum(bytes.position(offset + HEADER_BYTES)));
+  }
+
+  /** A channel would copy each frame into a direct buffer of its own. */
+  static ByteBuf concatenate(List<ByteBuf> frames, ByteBufAllocator allocator) {
+    if (frames.size() == 1) {
+      return frames.getFirst();
+    }
+    ByteBuf buffer = allocator.ioBuffer(frames.stream().mapToInt(ByteBuf::readableBytes).sum());
+    frames.forEach(buffer::writeBytes);
+    return buffer;
   }
 
   static ByteBuf encodeEmpty(Kind kind) {

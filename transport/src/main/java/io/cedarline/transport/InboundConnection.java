@@ -40,6 +40,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private final BiConsumer<Channel, TunnelRequest> tunnelHandler;
   private final InboundActivity activity;
   private final Channel channel;
+  private final FrameBuffer responses;
   private @Nullable NodeId sender;
   private @Nullable PeerIdentity senderIdentity;
   private boolean handshakePending;
@@ -72,6 +73,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     this.threadsByLane = threadsByLane;
     this.tunnelHandler = tunnelHandler;
     this.channel = channel;
+    responses = new FrameBuffer(channel);
   }
 
   @Override
@@ -227,21 +229,25 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       result.exceptionally(failure -> HandlerRegistry.translateFailure(rpcName, failure)::write);
       return;
     }
-    CompletableFuture<Consumer<BinaryWriter>> response = result;
     // Encoding on the channel's thread keeps it off the thread that completed the request.
     result.whenCompleteAsync(
-        (_, _) -> writeResponse(requestId, rpcName, response), chooseResponseExecutor());
+        (encoder, failure) -> writeResponse(requestId, rpcName, encoder, failure), chooseResponseExecutor());
   }
 
   private void writeResponse(
-      long requestId, String rpcName, CompletableFuture<Consumer<BinaryWriter>> response) {
+      long requestId, String rpcName, Consumer<BinaryWriter> encoder, @Nullable Throwable failure) {
     if (closeIfObsolete()) {
       return;
     }
-    response
-        .thenApply(encoder -> Frame.encode(Frame.Kind.RESPONSE, requestId, encoder))
-        .exceptionally(failure -> encodeFailure(requestId, rpcName, failure))
-        .thenAccept(channel::writeAndFlush);
+    if (failure != null) {
+      writeFailure(requestId, rpcName, failure);
+      return;
+    }
+    try {
+      responses.addFrame(Frame.Kind.RESPONSE, requestId, encoder);
+    } catch (RuntimeException | Error e) {
+      writeFailure(requestId, rpcName, e);
+    }
   }
 
   private Executor chooseResponseExecutor() {
@@ -262,9 +268,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
         .thenApply(value -> out -> registration.rpc().responseCodec().encoder().accept(value, out));
   }
 
-  private ByteBuf encodeFailure(long requestId, String rpcName, Throwable failure) {
+  private void writeFailure(long requestId, String rpcName, Throwable failure) {
     CedarlineException error = HandlerRegistry.translateFailure(rpcName, failure);
-    return Frame.encode(Frame.Kind.FAILURE, requestId, error::write);
+    responses.addFrame(Frame.Kind.FAILURE, requestId, error::write);
   }
 
   @Override

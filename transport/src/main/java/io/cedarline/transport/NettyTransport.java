@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends messages between nodes over TCP. Thread-safe. */
 public final class NettyTransport implements Transport, AutoCloseable {
-  private static final int MAX_WRITES_PER_FLUSH = 256;
   private static final ScopedValue<Set<OutboundConnection>> BATCH_CONNECTIONS =
       ScopedValue.newInstance();
 
@@ -160,7 +159,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
             new FrameDecoder(),
             new InboundConnection(
                 config,
@@ -183,7 +181,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (request.destination().equals(config.localNode())) {
       channel.pipeline().remove(InboundConnection.class);
       channel.pipeline().remove(FrameDecoder.class);
-      channel.pipeline().remove(FlushConsolidationHandler.class);
       channel.writeAndFlush(Frame.encodeEmpty(Frame.Kind.ACCEPT));
       acceptConnection(channel);
     } else if (destination != null) {

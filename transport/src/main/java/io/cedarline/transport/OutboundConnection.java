@@ -1,5 +1,6 @@
 package io.cedarline.transport;
 
+import java.util.ArrayList;
 import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.NodeId;
@@ -187,6 +188,26 @@ final class OutboundConnection {
     return entry;
   }
 
+  /** Removes the frames of one write, and marks their calls. It omits those that have failed. */
+  private List<ByteBuf> takeFrames() {
+    List<ByteBuf> frames = new ArrayList<>();
+    int byteCount = 0;
+    do {
+      Entry entry = Objects.requireNonNull(pollUnwritten());
+      OutboundCall<?> call = entry.call();
+      if (call != null) {
+        if (!calls.containsKey(call.id)) {
+          continue;
+        }
+        call.markWritten();
+      }
+      frames.add(entry.frame());
+      byteCount += entry.frame().readableBytes();
+    } while (!unwritten.isEmpty()
+        && byteCount + unwritten.element().frame().readableBytes() <= FrameBuffer.FLUSH_BYTES);
+    return frames;
+  }
+
   private void endSession() {
     Session ended = session;
     session = null;
@@ -294,17 +315,12 @@ final class OutboundConnection {
         return;
       }
       while (!unwritten.isEmpty() && target.isWritable()) {
-        Entry entry = Objects.requireNonNull(pollUnwritten());
-        OutboundCall<?> call = entry.call();
-        if (call != null) {
-          if (!calls.containsKey(call.id)) {
-            continue;
-          }
-          call.markWritten();
+        List<ByteBuf> frames = takeFrames();
+        if (!frames.isEmpty()) {
+          idleIntervalCount = 0;
+          awaitingAnswer = true;
+          target.write(Frame.concatenate(frames, target.alloc()), target.voidPromise());
         }
-        idleIntervalCount = 0;
-        awaitingAnswer = true;
-        target.write(entry.frame(), target.voidPromise());
       }
       target.flush();
     }

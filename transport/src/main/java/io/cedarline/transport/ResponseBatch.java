@@ -1,5 +1,6 @@
 package io.cedarline.transport;
 
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -15,17 +16,18 @@ import org.jspecify.annotations.Nullable;
 final class ResponseBatch implements Executor {
   static final long INITIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  private final ScheduledExecutorService loop;
+  private final EventExecutor loop;
 
   // Guarded by this.
   private List<Runnable> writes = new ArrayList<>();
+  private long firstReadyNanos;
   private int pendingCount;
   private boolean sealed;
 
   /** The loop owns it. */
   private @Nullable Future<?> timer;
 
-  ResponseBatch(ScheduledExecutorService loop) {
+  ResponseBatch(EventExecutor loop) {
     this.loop = loop;
   }
 
@@ -49,6 +51,9 @@ final class ResponseBatch implements Executor {
   public void execute(Runnable write) {
     boolean isLast;
     synchronized (this) {
+      if (writes.isEmpty()) {
+ firstReadyNanos = loop.ticker().nanoTime();
+}
       writes.add(write);
       isLast = --pendingCount == 0 && sealed;
     }
@@ -58,15 +63,21 @@ final class ResponseBatch implements Executor {
   }
 
   private void scheduleWrite(long delayNanos) {
-    timer =
-        loop.schedule(
-            () -> {
-              if (writeResponses() > 1) {
-                scheduleWrite(delayNanos + delayNanos / 8);
-              }
-            },
-            delayNanos,
-            TimeUnit.NANOSECONDS);
+    timer = loop.schedule(() -> writeDelayedResponses(delayNanos), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** The delay counts from the first response, so a wait in a queue does not divide the batch. */
+  private void writeDelayedResponses(long lastDelayNanos) {
+    long remainingNanos = computeRemainingNanos();
+    if (remainingNanos > 0) {
+      scheduleWrite(remainingNanos);
+    } else if (writeResponses() > 1) {
+      scheduleWrite(Math.max(INITIAL_DELAY_NANOS, lastDelayNanos + lastDelayNanos / 8));
+    }
+  }
+
+  private synchronized long computeRemainingNanos() {
+    return writes.isEmpty() ? 0 : firstReadyNanos + INITIAL_DELAY_NANOS - loop.ticker().nanoTime();
   }
 
   /** Returns the number of responses that were not ready. */

@@ -45,6 +45,18 @@ class ResponseBatchTest {
   }
 
   @Test
+  void waitInAQueueDoesNotDivideTheBatch() {
+    batch.seal();
+    for (int id = 0; id < 3; id++) {
+      channel.advanceTimeBy(ResponseBatch.INITIAL_DELAY_NANOS * 2 / 5, TimeUnit.NANOSECONDS);
+      channel.runPendingTasks();
+      assertThat(written).isEmpty();
+      completeRequest(id);
+    }
+    assertThat(written).hasSize(3);
+  }
+
+  @Test
   void slowRequestHoldsUpTheOthersOnlyUntilTheTimer() {
     batch.seal();
     for (int id = 0; id < 2; id++) {
