@@ -13,6 +13,7 @@ import io.cedarline.shard.ShardView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +22,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The filtered documents of recent hits, which take a small part of the time of a read from the
@@ -43,6 +45,9 @@ final class FetchCache {
 
   private final LoadingCache<Object, Long> segmentIds;
   private final LoadingCache<SourceFilter, Long> filterIds;
+
+  /** Most searches repeat it, and a lookup in {@link #filterIds} writes shared state. */
+  private volatile Map.@Nullable Entry<SourceFilter, Long> lastFilter;
 
   FetchCache(NodeRuntime runtime, long maxBytes) {
     counters = runtime.getCounters();
@@ -67,6 +72,15 @@ final class FetchCache {
 
   private static long computeHash(long address, long filterId) {
     return new SplittableRandom(address ^ Long.reverse(filterId)).nextLong();
+  }
+
+  private long getFilterId(SourceFilter filter) {
+    Map.Entry<SourceFilter, Long> entry = lastFilter;
+    if (entry == null || !entry.getKey().equals(filter)) {
+      entry = Map.entry(filter, filterIds.get(filter));
+      lastFilter = entry;
+    }
+    return entry.getValue();
   }
 
   private static int weigh(SourceFilter filter) {
@@ -133,14 +147,15 @@ final class FetchCache {
   private final class Reader {
     private final List<ShardView> views;
     private final long filterId;
-    private final UnaryOperator<byte[]> selector;
+    private final SourceFilter filter;
     private final Function<FetchItem, Document> store;
+    private @Nullable UnaryOperator<byte[]> selector;
 
     Reader(List<ShardView> views, SourceFilter filter, Function<FetchItem, Document> store) {
       this.views = views;
       this.store = store;
-      filterId = filterIds.get(filter);
-      selector = filter.createSelector();
+      this.filter = filter;
+      filterId = getFilterId(filter);
     }
 
     Optional<Document> readDocument(FetchItem item, boolean mayReadStore) {
@@ -151,6 +166,9 @@ final class FetchCache {
       if (document == null && mayReadStore) {
         counters.add(NodeCounter.SEARCH_FETCH_STORE_READS, 1);
         Document stored = store.apply(item);
+        if (selector == null) {
+          selector = filter.createSelector();
+        }
         document =
             new Document(stored.version(), stored.sequence(), selector.apply(stored.source()));
         stripe.add(address, filterId, document);
@@ -163,7 +181,9 @@ final class FetchCache {
   private long computeAddress(ShardView view, int document) {
     List<LeafReaderContext> leaves = view.getReader().getLuceneReader().leaves();
     LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(document, leaves));
-    long segmentId = segmentIds.get(leaf.reader().getCoreCacheHelper().getKey());
+    Object segmentKey = leaf.reader().getCoreCacheHelper().getKey();
+    Long knownId = segmentIds.policy().getIfPresentQuietly(segmentKey);
+    long segmentId = knownId != null ? knownId : segmentIds.get(segmentKey);
     return Math.multiplyExact(segmentId - (1L << Integer.SIZE), 1L << 31)
         + (document - leaf.docBase);
   }

@@ -22,10 +22,16 @@ import java.util.Set;
 record MergedPage(List<Candidate> hits, List<NodeAnswer> exhaustedAnswers) {
   /** Each answer is in order, so only the hits up to the end of the page are compared. */
   static MergedPage merge(SearchRequest request, List<NodeAnswer> answers) {
+    Comparator<Hit> hitOrder = Hit.createComparator(request.sort());
     PriorityQueue<Candidate> heads =
         new PriorityQueue<>(
-            Comparator.comparing(Candidate::getHit, Hit.createComparator(request.sort()))
-                .thenComparing(candidate -> candidate.answer().getIndex().name()));
+            answers.size() + 1,
+            (first, second) -> {
+              int order = hitOrder.compare(first.getHit(), second.getHit());
+              return order != 0
+                  ? order
+                  : first.answer().getIndex().name().compareTo(second.answer().getIndex().name());
+            });
     answers.forEach(answer -> addCandidate(answer, 0, heads));
     Set<JsonNode> groups = new HashSet<>();
     List<Candidate> best = new ArrayList<>();

@@ -25,9 +25,13 @@ final class NodeAnswer {
   private final @Nullable DocumentRead[] documents;
 
   /** The hit at {@code rank} in the order of {@code answer}. */
-  record Candidate(NodeAnswer answer, int rank) {
+  record Candidate(NodeAnswer answer, int rank, Hit hit) {
+    Candidate(NodeAnswer answer, int rank) {
+      this(answer, rank, answer.getResult().hits().get(rank));
+    }
+
     Hit getHit() {
-      return answer.getResult().hits().get(rank);
+      return hit;
     }
 
     @Nullable Document findDocument() {

@@ -115,10 +115,9 @@ final class NodeDelay {
   }
 
   /** A probe misses delays that only queries have, so it represents only the time without them. */
-  void finishProbe(long nowNanos, long queueNanos) {
-    if (!hasBacklog(nowNanos)) {
-      backlogStartNanos = nowNanos;
-    }
+  void finishProbe(long nowNanos, QueueReporter.Report report) {
+    long queueNanos = report.delayNanos();
+    backlogStartNanos = nowNanos - Math.max(getBacklogAgeNanos(nowNanos), report.backlogAgeNanos());
     long startNanos = probeStartNanos;
     long weightNanos = Math.clamp(startNanos - lastSendNanos.get(), 0, PROBE_INTERVAL.toNanos());
     addSample(nowNanos, weightNanos, nowNanos - startNanos + queueNanos, queueNanos);

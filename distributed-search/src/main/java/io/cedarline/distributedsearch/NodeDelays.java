@@ -47,8 +47,9 @@ final class NodeDelays {
       transport
           .request(node, SearchMessages.QUEUE_DELAY, Empty.INSTANCE, NodeDelay.WINDOW)
           .whenComplete(
-              (queueNanos, failure) ->
-                  delay.finishProbe(clock.getNanoTime(), failure == null ? queueNanos : 0));
+              (report, failure) ->
+                  delay.finishProbe(
+                      clock.getNanoTime(), failure == null ? report : QueueReporter.Report.EMPTY));
     }
   }
 

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -144,37 +143,17 @@ final class QueryFanOut {
               SearchErrors.INDEX_CHANGED,
               "index [" + index.name() + "] changed during the search"));
     }
-    Map<NodeId, List<HashRange>> plan = new TreeMap<>();
-    List<HashRange> unassigned = new ArrayList<>();
-    ReplicaSelector.Ranking ranking =
-        context
-            .selector()
-            .rankNodes(
-                state, node -> context.client().isCold(node, index.uuid(), context.request()));
-    boolean isReplicated = false;
-    for (HashRange range : ranges) {
-      for (ShardRoute route : state.getRoutes(index.uuid(), range)) {
-        isReplicated |= route.membership().hasSeveralCopies();
-        ranking
-            .chooseNode(route, history::isUntried)
-            .or(
-                () ->
-                    context.selector().rankNodes(state).chooseNode(route, history::hasOnlyDeclined))
-            .filter(node -> !context.client().isSilent(node) || !lacksMajority(route))
-            .or(
-                () ->
-                    ranking.chooseNode(
-                        route, node -> history.isUntried(node) && !context.client().isSilent(node)))
-            .map(node -> plan.computeIfAbsent(node, _ -> new ArrayList<>()))
-            .orElse(unassigned)
-            .add(route.shardId().range().intersect(range).orElseThrow());
-      }
-    }
+    QueryPlan plan =
+        history.attempts().isEmpty() && ranges.equals(List.of(HashRange.ALL))
+            ? context.client().getPlans().planSearch(context, state, index.uuid())
+            : QueryPlan.create(
+                context, state, index.uuid(), ranges, history::isUntried, history::hasOnlyDeclined);
+    boolean isReplicated = plan.isReplicated();
     List<CompletableFuture<Coverage>> parts = new ArrayList<>();
     boolean mayDecline =
         isReplicated && history.retryDeadline() == null && context.selector().avoidsColdNodes();
-    Set<NodeId> coldNodes = ranking.listColdNodes();
-    for (Map.Entry<NodeId, List<HashRange>> assignment : plan.entrySet()) {
+    Set<NodeId> coldNodes = plan.coldNodes();
+    for (Map.Entry<NodeId, List<HashRange>> assignment : plan.rangesByNode().entrySet()) {
       NodeId node = assignment.getKey();
       parts.add(
           new Attempt(node, assignment.getValue(), history)
@@ -182,13 +161,13 @@ final class QueryFanOut {
                   isReplicated,
                   mayDecline && history.isUntried(node) && !coldNodes.contains(node)));
     }
-    if (!Collections.disjoint(plan.keySet(), coldNodes)) {
+    if (!Collections.disjoint(plan.rangesByNode().keySet(), coldNodes)) {
       reportColdShards(state, coldNodes);
     } else if (history.attempts().isEmpty()) {
       coldNodes.forEach(node -> offerCopy(state, node));
     }
-    if (!unassigned.isEmpty()) {
-      parts.add(retryOrFail(state, unassigned, history));
+    if (!plan.unassignedRanges().isEmpty()) {
+      parts.add(retryOrFail(state, plan.unassignedRanges(), history));
     }
     return Coverage.combineAll(parts);
   }

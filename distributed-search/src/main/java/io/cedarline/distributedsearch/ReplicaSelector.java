@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,8 @@ final class ReplicaSelector {
   private final @Nullable NodeId preferredNode;
   private final long rowSeed;
   private final boolean isLocal;
+  private final boolean selectsOwner;
+  private final boolean acceptsAnyReplica;
   private final SearchClient client;
   private final double toleranceFactor;
 
@@ -104,6 +107,8 @@ final class ReplicaSelector {
     this.rowSeed = preference == null || local ? request.queryHash() : preference.hashCode();
     this.client = client;
     isLocal = local;
+    selectsOwner = false;
+    acceptsAnyReplica = preference == null && !dependsOnRow;
     toleranceFactor =
         preference != null
             ? PREFERENCE_TOLERANCE_FACTOR
@@ -116,6 +121,8 @@ final class ReplicaSelector {
     this.client = client;
     preferredNode = null;
     isLocal = false;
+    selectsOwner = true;
+    acceptsAnyReplica = false;
     toleranceFactor = OWNER_TOLERANCE_FACTOR;
   }
 
@@ -124,9 +131,26 @@ final class ReplicaSelector {
     return new ReplicaSelector(rowSeed, client);
   }
 
+  /** Returns whether the replicas of any other such search suit this one too. */
+  boolean acceptsAnyReplica() {
+    return acceptsAnyReplica;
+  }
+
   /** Returns false if the search asks for particular replicas, however cold they are. */
   boolean avoidsColdNodes() {
     return !isLocal;
+  }
+
+  /** Returns the node that the search of {@code context} would ask for {@code route}. */
+  Optional<NodeId> chooseNode(SearchContext context, ClusterState state, ShardRoute route) {
+    UUID indexUuid = route.shardId().indexUuid();
+    return acceptsAnyReplica
+        ? client
+            .getPlans()
+            .planSearch(context, state, indexUuid)
+            .findNode(route.shardId().range().start())
+        : rankNodes(state, node -> client.isCold(node, indexUuid, context.request()))
+            .chooseNode(route, _ -> true);
   }
 
   /** Returns a ranking of the nodes as they are now, for one thread. */
@@ -171,7 +195,8 @@ final class ReplicaSelector {
               Math.max(first.delayNanos(), client.getDelays().getMaxDelayNanos()))) {
         return Optional.of(first.node());
       }
-      if (!plan.containsKey(route.shardId())) {
+      // An owner is one node, so only the replicas of its shard are compared.
+      if (!selectsOwner && !plan.containsKey(route.shardId())) {
         planRoutes(state.getRoutes(route.shardId().indexUuid()));
       }
       return Optional.ofNullable(plan.get(route.shardId()))

@@ -7,7 +7,6 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.metadata.state.ClusterState;
-import io.cedarline.metadata.state.ShardRoute;
 import io.cedarline.search.request.PointInTimeReference;
 import java.time.Duration;
 import java.util.List;
@@ -94,14 +93,8 @@ final class SearchAdmission {
     }
     ClusterState state = context.metadata().getState();
     for (IndexDefinition index : indices) {
-      ReplicaSelector.Ranking ranking =
-          context
-              .selector()
-              .rankNodes(
-                  state, node -> context.client().isCold(node, index.uuid(), context.request()));
-      for (ShardRoute route : state.getRoutes(index.uuid())) {
-        ranking.chooseNode(route, _ -> true).ifPresent(nodes::add);
-      }
+      QueryPlan plan = context.client().getPlans().planSearch(context, state, index.uuid());
+      nodes.addAll(plan.rangesByNode().keySet());
     }
     return nodes;
   }

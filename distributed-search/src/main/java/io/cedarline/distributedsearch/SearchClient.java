@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * examines all outstanding requests, so a timely one costs none.
  */
 final class SearchClient {
-  private static final Duration TICK = Duration.ofMillis(10);
+  static final Duration TICK = Duration.ofMillis(10);
 
   /**
    * A call is late after this, plus a multiple of the median delay over all nodes, so that an
@@ -91,6 +91,7 @@ final class SearchClient {
   private final UnservedShards unservedShards;
   private final NodeDelays delays;
   private final SearchAdmission admission;
+  private final QueryPlans plans = new QueryPlans();
   private final Map<NodeId, SearchPeer> peers = new ConcurrentHashMap<>();
   private final Semaphore veryLateHedgePermits = new Semaphore(MAX_VERY_LATE_HEDGE_COUNT);
 
@@ -406,6 +407,18 @@ final class SearchClient {
 
   SearchAdmission getAdmission() {
     return admission;
+  }
+
+  QueryPlans getPlans() {
+    return plans;
+  }
+
+  /** Returns whether {@code node} is expected to accept any query of the index. */
+  boolean isReady(NodeId node, UUID indexUuid) {
+    SearchPeer peer = getPeer(node);
+    return !peer.isUnresponsive()
+        && !peer.hasFullQueue()
+        && peer.getWarmUpStatus().getShare(indexUuid) >= 1;
   }
 
   /** Returns whether {@code node} is known to decline the search. It pings a node that warms up. */

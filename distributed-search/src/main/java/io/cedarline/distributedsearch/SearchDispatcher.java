@@ -150,10 +150,7 @@ final class SearchDispatcher {
               return nodeCount < MIN_NODES_PER_SEARCH
                   ? Optional.empty()
                   : selector
-                      .rankNodes(
-                          state,
-                          node -> context.client().isCold(node, index.uuid(), context.request()))
-                      .chooseNode(route, _ -> true)
+                      .chooseNode(context, state, route)
                       .map(
                           node ->
                               new Owner(

@@ -88,9 +88,12 @@ final class SearchMessages {
           new Codec<>((indexUuid, output) -> output.writeUuid(indexUuid), BinaryReader::readUuid),
           Empty.CODEC);
 
-  /** Yields {@link SearchQueue#estimateDelayNanos}. */
-  static final Rpc<Empty, Long> QUEUE_DELAY =
-      new Rpc<>("search.queue_delay", Lane.SEARCH, Empty.CODEC, ID_CODEC);
+  static final Rpc<Empty, QueueReporter.Report> QUEUE_DELAY =
+      new Rpc<>(
+          "search.queue_delay",
+          Lane.SEARCH,
+          Empty.CODEC,
+          new Codec<>(QueueReporter.Report::write, QueueReporter.Report::read));
 
   private SearchMessages() {}
 

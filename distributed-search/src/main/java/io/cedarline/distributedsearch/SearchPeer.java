@@ -2,11 +2,12 @@ package io.cedarline.distributedsearch;
 
 import io.cedarline.common.id.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +26,11 @@ final class SearchPeer {
   /** A saturated node answers a ping within this time. */
   private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Concurrent searches seldom share a bin of a table this large. */
-  private static final int INITIAL_CALL_CAPACITY = 256;
-
   private final NodeId node;
   private final AtomicLong lastCallId = new AtomicLong();
-  private final Map<Long, PendingCall> calls = new ConcurrentHashMap<>(INITIAL_CALL_CAPACITY);
+
+  private final Map<Long, PendingCall> calls = Collections.synchronizedMap(new LinkedHashMap<>());
+
   private volatile long lateResponseNanos;
   private volatile long previousLateResponseNanos;
   private volatile long lateCallId;
@@ -71,7 +71,7 @@ final class SearchPeer {
 
   /** Returns the outstanding calls, oldest first. */
   Collection<PendingCall> listCalls() {
-    return calls.isEmpty() ? List.of() : new TreeMap<>(calls).values();
+    return new ArrayList<>(calls.values());
   }
 
   /** Returns whether the calls of this coordinator alone fill the node's queue. */

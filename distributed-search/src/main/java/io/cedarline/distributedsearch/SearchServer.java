@@ -73,8 +73,6 @@ final class SearchServer {
                 new SearchMessages.PingResponse(
                     scheduler.listComputingSearches(), gate.getStatus())));
     transport.register(
-        SearchMessages.QUEUE_DELAY, (_, _) -> completedFuture(queue.estimateDelayNanos()));
-    transport.register(
         SearchMessages.COPY,
         (coordinator, request) -> {
           gate.submitCopy(

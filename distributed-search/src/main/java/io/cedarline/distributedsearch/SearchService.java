@@ -110,6 +110,10 @@ public final class SearchService {
             clock,
             memoryBytes / 16);
 
+    QueueReporter reporter = new QueueReporter(clock, metadata, queue);
+    transport.register(
+        SearchMessages.QUEUE_DELAY,
+        (_, _) -> CompletableFuture.completedFuture(reporter.createReport()));
     scheduler = new SearchScheduler(runtime, loop, queue);
     pool = new MemoryPool("search memory", memoryBytes);
     leases = new ViewLeases(clock, loop, runtime.createRandom().nextLong());

@@ -5,7 +5,6 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.ShardView;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -18,11 +17,13 @@ record ViewSchemas(MetadataClient metadata) {
    * added, and it knows a field whose mapping was acknowledged after the views were taken.
    */
   IndexSchema findLatestSchema(List<ShardView> views) {
-    IndexSchema latest =
-        views.stream()
-            .map(ShardView::getSchema)
-            .max(Comparator.comparingLong(schema -> schema.getDefinition().version()))
-            .orElseThrow();
+    IndexSchema latest = views.getFirst().getSchema();
+    for (ShardView view : views) {
+      IndexSchema schema = view.getSchema();
+      if (schema.getDefinition().version() > latest.getDefinition().version()) {
+        latest = schema;
+      }
+    }
     return findLaterSchema(latest).orElse(latest);
   }
 

@@ -130,12 +130,13 @@ class SearchOverloadTest {
     int capacity = 5 * CAPACITY;
     int nodeCount = cluster.nodes.size();
     Random random = new Random(1);
-    // Half of the coordinators have the nodes to themselves at first.
+    // Half of the coordinators have the nodes to themselves at first. The first window precedes the
+    // time at which the backlog would be a standing one by the others' own probes.
     List<Window> windows =
         IntStream.range(0, 12)
             .mapToObj(i -> offerOneSecond(3 * capacity, random, i < 2 ? nodeCount / 2 : nodeCount))
             .toList()
-            .subList(8, 12);
+            .subList(7, 12);
 
     for (Window window : windows) {
       assertThat(window.countSuccesses()).isCloseTo(capacity, withinPercentage(10));

@@ -1,10 +1,10 @@
 package io.cedarline.transport;
 
-import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 import io.cedarline.common.codec.BinaryWriter;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /**

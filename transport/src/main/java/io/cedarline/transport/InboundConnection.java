@@ -6,7 +6,6 @@ import io.cedarline.common.codec.CorruptDataException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.transport.Lane;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -231,7 +230,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     }
     // Encoding on the channel's thread keeps it off the thread that completed the request.
     result.whenCompleteAsync(
-        (encoder, failure) -> writeResponse(requestId, rpcName, encoder, failure), chooseResponseExecutor());
+        (encoder, failure) -> writeResponse(requestId, rpcName, encoder, failure),
+        chooseResponseExecutor());
   }
 
   private void writeResponse(

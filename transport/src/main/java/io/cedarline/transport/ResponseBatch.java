@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +51,8 @@ final class ResponseBatch implements Executor {
     boolean isLast;
     synchronized (this) {
       if (writes.isEmpty()) {
- firstReadyNanos = loop.ticker().nanoTime();
-}
+        firstReadyNanos = loop.ticker().nanoTime();
+      }
       writes.add(write);
       isLast = --pendingCount == 0 && sealed;
     }
@@ -63,7 +62,8 @@ final class ResponseBatch implements Executor {
   }
 
   private void scheduleWrite(long delayNanos) {
-    timer = loop.schedule(() -> writeDelayedResponses(delayNanos), delayNanos, TimeUnit.NANOSECONDS);
+    timer =
+        loop.schedule(() -> writeDelayedResponses(delayNanos), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   /** The delay counts from the first response, so a wait in a queue does not divide the batch. */

@@ -12,7 +12,8 @@ class FrameBufferTest {
   private final FrameBuffer buffer = new FrameBuffer(channel);
 
   private void addFrame(long requestId, int byteCount) {
-    buffer.addFrame(Frame.Kind.RESPONSE, requestId, output -> output.writeBytes(new byte[byteCount]));
+    buffer.addFrame(
+        Frame.Kind.RESPONSE, requestId, output -> output.writeBytes(new byte[byteCount]));
   }
 
   private List<Long> decodeRequestIds() {

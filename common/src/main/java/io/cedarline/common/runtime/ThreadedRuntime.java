@@ -40,7 +40,9 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final ThreadLocal<ThreadCpuClock> CPU_CLOCKS = ThreadLocal.withInitial(() -> new ThreadCpuClock(System::nanoTime, THREADS::getCurrentThreadCpuTime));
+  private static final ThreadLocal<ThreadCpuClock> CPU_CLOCKS =
+      ThreadLocal.withInitial(
+          () -> new ThreadCpuClock(System::nanoTime, THREADS::getCurrentThreadCpuTime));
 
   private static final Clock SYSTEM_CLOCK =
       new Clock() {
@@ -62,7 +64,9 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
 
         @Override
         public long getThreadCpuNanos(Thread thread) {
-          return thread.equals(Thread.currentThread()) ? CPU_CLOCKS.get().getCpuNanos() : THREADS.getThreadCpuTime(thread.threadId());
+          return thread.equals(Thread.currentThread())
+              ? CPU_CLOCKS.get().getCpuNanos()
+              : THREADS.getThreadCpuTime(thread.threadId());
         }
       };
 
