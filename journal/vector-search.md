@@ -28,7 +28,8 @@ counted. One run of each engine on 2 million exceeded a limit of 90 s and gave n
 | | 1/100 | 323, 311 | 51, 49 |
 
 - The steps of `ef_search` favor Cedarline. Without a filter on 2 million, the peer had 364 and 379 at a recall of 0.94. On 100,000, and with the two selective filters, its lowest step already had 0.99.
-- The default `ef_search` of 100 had a recall of 0.959 in one run on 2 million, and 0.937 in the other, which needed 150. That cost 9% of the rate, so the default is probably too low.
+- An `ef_search` of 100, the first default, had a recall of 0.959 in one run on 2 million, and 0.937 in the other, which needed 150. That cost 9% of the rate. The default is now 200: recall falls as an
+  index grows, so 150 would leave no margin for 5 million. The cost of 200 was not measured; at the same slope, it is about a sixth of the rate at 100.
 - An edit took 162 to 175 µs on the indexing thread, against 96 to 133 µs. Only Cedarline's figure includes writing and parsing the JSON, and refreshes this small get no graph in Lucene either.
 
 Through HTTP on a shared machine, one node with 4 shards had a recall of at least 0.992. Its whole process, with edits, merges and an unfinished warm-up of the compiler, answered 46, 107 and 144

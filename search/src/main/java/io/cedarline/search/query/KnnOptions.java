@@ -15,7 +15,7 @@ import java.util.Base64;
  */
 public record KnnOptions(String field, float[] vector, int k, int candidateCount) {
   private static final int MAX_COUNT = 10_000;
-  private static final int DEFAULT_CANDIDATE_COUNT = 100;
+  private static final int DEFAULT_CANDIDATE_COUNT = 200;
 
   static KnnOptions parseQuery(String field, JsonOptions options) {
     JsonOptions method = options.getOptions("method_parameters");
