@@ -1,18 +1,24 @@
 package io.cedarline.example;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.client.CedarlineClient;
+import io.cedarline.client.feed.FeedEvent;
+import io.cedarline.client.feed.FeedPage;
 import io.cedarline.client.feed.FeedProcessor;
 import io.cedarline.client.feed.ReadOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 
 /** Appends a row to {@code price_history} for each event of a pull consumer, until it is killed. */
 public final class PriceHistory {
+  private static final String TABLE = "price_history (listing_id TEXT NOT NULL, seq_no BIGINT NOT NULL, price NUMERIC)";
+
   private PriceHistory() {}
 
   public static void main(String[] arguments)
@@ -25,8 +31,25 @@ public final class PriceHistory {
     String consumer = arguments[1];
     CedarlineClient client = CedarlineClient.create(urls);
     try (Connection database = DriverManager.getConnection(arguments[2])) {
-      PriceHistoryStore store = PriceHistoryStore.open(database, consumer);
+      SqlFeedStore store = SqlFeedStore.open(database, consumer, TABLE, PriceHistory::insertPrices);
       new FeedProcessor(client.getConsumer(consumer), ReadOptions.DEFAULT).run(store);
+    }
+  }
+
+  /** The price is null for a delete, and for a listing without a numeric price. */
+  private static void insertPrices(Connection database, FeedPage page) throws SQLException {
+    try (PreparedStatement insert =
+        database.prepareStatement("INSERT INTO price_history VALUES (?, ?, ?)")) {
+      for (FeedEvent event : page.events()) {
+        if (event.documentId() != null) {
+          JsonNode price = event.parseJson().at("/after/price");
+          insert.setString(1, event.documentId());
+          insert.setLong(2, event.seqNo());
+          insert.setBigDecimal(3, price.isNumber() ? price.decimalValue() : null);
+          insert.addBatch();
+        }
+      }
+      insert.executeBatch();
     }
   }
 }

@@ -1,2 +1,2 @@
-/** A worked example of the Java client: a price history in a SQL database, written exactly once. */
+/** Worked examples of the Java client, which write a feed's output to SQL exactly once. */
 package io.cedarline.example;

@@ -1,7 +1,5 @@
 package io.cedarline.example;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.cedarline.client.feed.FeedEvent;
 import io.cedarline.client.feed.FeedPage;
 import io.cedarline.client.feed.FeedStore;
 import java.sql.Connection;
@@ -13,29 +11,35 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores each page's rows and its cursor in one transaction. {@code price_history} has no unique
+ * Stores each page's rows and its cursor in one transaction. The output table needs no unique
  * constraint: the cursor alone keeps a row from being written twice. One thread owns an instance.
  */
-final class PriceHistoryStore implements FeedStore<SQLException> {
+final class SqlFeedStore implements FeedStore<SQLException> {
+  /** Inserts the output of a page, inside the transaction that moves the cursor. */
+  interface PageWriter {
+    void insertRows(Connection database, FeedPage page) throws SQLException;
+  }
+
   /** Stands for "no page yet", because SQL's null is not equal to itself. */
   private static final String INITIAL_CURSOR = "";
 
   private final Connection database;
   private final String consumer;
+  private final PageWriter writer;
 
-  private PriceHistoryStore(Connection database, String consumer) {
+  private SqlFeedStore(Connection database, String consumer, PageWriter writer) {
     this.database = database;
     this.consumer = consumer;
+    this.writer = writer;
   }
 
-  static PriceHistoryStore open(Connection database, String consumer) throws SQLException {
+  /** {@code outputTable} is the name and the columns of the table that {@code writer} fills. */
+  static SqlFeedStore open(Connection database, String consumer, String outputTable, PageWriter writer) throws SQLException {
     try (Statement statement = database.createStatement()) {
       statement.execute(
           "CREATE TABLE IF NOT EXISTS feed_cursor"
               + " (consumer TEXT PRIMARY KEY, cursor_text TEXT NOT NULL)");
-      statement.execute(
-          "CREATE TABLE IF NOT EXISTS price_history"
-              + " (listing_id TEXT NOT NULL, seq_no BIGINT NOT NULL, price NUMERIC)");
+      statement.execute("CREATE TABLE IF NOT EXISTS " + outputTable);
     }
     try (PreparedStatement insert =
         database.prepareStatement("INSERT INTO feed_cursor VALUES (?, ?) ON CONFLICT DO NOTHING")) {
@@ -44,7 +48,7 @@ final class PriceHistoryStore implements FeedStore<SQLException> {
       insert.executeUpdate();
     }
     database.setAutoCommit(false);
-    return new PriceHistoryStore(database, consumer);
+    return new SqlFeedStore(database, consumer, writer);
   }
 
   @Override
@@ -66,7 +70,7 @@ final class PriceHistoryStore implements FeedStore<SQLException> {
   public void storePage(FeedPage page) throws SQLException {
     try {
       advanceCursor(page);
-      insertPrices(page);
+      writer.insertRows(database, page);
       database.commit();
     } catch (SQLException | RuntimeException e) {
       database.rollback();
@@ -86,23 +90,6 @@ final class PriceHistoryStore implements FeedStore<SQLException> {
         throw new SQLException(
             "another process has moved the cursor of consumer [" + consumer + "]");
       }
-    }
-  }
-
-  /** The price is null for a delete, and for a listing without a numeric price. */
-  private void insertPrices(FeedPage page) throws SQLException {
-    try (PreparedStatement insert =
-        database.prepareStatement("INSERT INTO price_history VALUES (?, ?, ?)")) {
-      for (FeedEvent event : page.events()) {
-        if (event.documentId() != null) {
-          JsonNode price = event.parseJson().at("/after/price");
-          insert.setString(1, event.documentId());
-          insert.setLong(2, event.seqNo());
-          insert.setBigDecimal(3, price.isNumber() ? price.decimalValue() : null);
-          insert.addBatch();
-        }
-      }
-      insert.executeBatch();
     }
   }
 }
