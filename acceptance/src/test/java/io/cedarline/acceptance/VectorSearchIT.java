@@ -283,10 +283,10 @@ class VectorSearchIT {
         });
     assertThat(findNeighborsOfEditedListing()).isEqualTo(expectedIds);
 
-    runCommand(directory, "backup");
+    cluster.runCommand(directory, "backup", directory.resolve("backup").toString());
     sendRequest("DELETE", "/_feed/prices", "");
     sendRequest("DELETE", "/listings", "");
-    runCommand(directory, "restore");
+    cluster.runCommand(directory, "restore", directory.resolve("backup").toString());
     sendRequest("POST", "/listings/_refresh", "");
     assertThat(findNeighborsOfEditedListing()).isEqualTo(expectedIds);
     sendRequest("POST", "/_feed/prices/_resume", "");
@@ -301,16 +301,5 @@ class VectorSearchIT {
         .singleElement()
         .asString()
         .contains("\"after\":{\"price\":7},\"before\":{\"price\":3500}");
-  }
-
-  private static void runCommand(Path directory, String name) throws Exception {
-    CommandProcess.Result result =
-        CommandProcess.runToExit(
-            directory,
-            List.of(
-                name,
-                directory.resolve("backup").toString(),
-                "--url=" + cluster.getNode(0).getUrl()));
-    assertThat(result.exitCode()).as(result.output()).isZero();
   }
 }

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.IORunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,7 +118,7 @@ class ClientIT {
       for (int round = 0; round < 3; round++) {
         try (CommandProcess example = startExample(jdbcUrl)) {
           awaitMoreRows(jdbcUrl);
-          killInTransaction(example);
+          killInTransaction(example, directory.resolve("prices.db"), () -> {});
         }
       }
       try (CommandProcess first = startExample(jdbcUrl);
@@ -166,12 +167,13 @@ class ClientIT {
   }
 
   /** SQLite's rollback journal exists exactly while a transaction has uncommitted changes. */
-  private void killInTransaction(CommandProcess example) throws Exception {
+  static void killInTransaction(CommandProcess example, Path database, IORunnable load) throws Exception {
     Polling.waitUntil(
         "the example is paused in a transaction",
         () -> {
+          load.run();
           example.pause();
-          if (directory.resolve("prices.db-journal").toFile().exists()) {
+          if (Path.of(database + "-journal").toFile().exists()) {
             return true;
           }
           example.resume();

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,10 @@ class OpenSearchComparisonIT {
   private static final int DOCUMENT_COUNT = 120;
   private static final int SEARCH_COUNT = 100;
   private static final int WRITE_COUNT = 600;
+
+  /** Finds what docs/saved-searches.md lists as refused in a saved query. */
+  private static final Pattern UNSAVABLE_QUERY =
+      Pattern.compile("\"(unmapped|ids|_id|min_score|now)|\"fields?\":[^:]*\\*");
 
   private final ApiClient peer =
       new ApiClient(List.of(URI.create(System.getProperty("opensearch.url"))));
@@ -229,6 +234,40 @@ class OpenSearchComparisonIT {
               difference -> differences.add("\nDIFFERENCE " + difference + "\n  in " + body));
       compareSearch(
           RandomChoices.createObject("size", DOCUMENT_COUNT, "sort", "_id", "version", true));
+    }
+    assertThat(differences).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void percolatesRandomDocumentsAlike(long seed) throws Exception {
+    RandomChoices random = new RandomChoices(seed);
+    RandomIndex index = loadIndex("percolate-" + seed, random, 0);
+    RandomQueries queries = new RandomQueries(random, index);
+    StringBuilder bulk = new StringBuilder();
+    for (int i = 0; i < 3 * SEARCH_COUNT; i++) {
+      ObjectNode query = queries.createQuery(random.nextInt(0, 2));
+      if (!UNSAVABLE_QUERY.matcher(query.toString()).find()) {
+        bulk.append("{\"index\":{\"_id\":\"q%d\"}}\n{\"query\":%s}\n".formatted(i, query));
+      }
+    }
+    for (ApiClient client : List.of(peer, cluster.getClient())) {
+      client
+          .send("PUT", indexPath + "/_mapping", "{\"properties\":{\"query\":{\"type\":\"percolator\"}}}")
+          .requireSuccess();
+      JsonNode response =
+          client.send("POST", indexPath + "/_bulk?refresh=true", bulk.toString()).requireSuccess();
+      assertThat(response.findValues("error")).isEmpty();
+    }
+    for (int i = 0; i < 10; i++) {
+      Responses responses =
+          compareSearch(
+              """
+              {"size":1000,"sort":"_id",
+               "query":{"constant_score":{"filter":{"percolate":{"field":"query","documents":%s}}}}}
+              """
+                  .formatted(random.createList(1, 6, index::createDocument)));
+      assertThat(responses.actual().requireSuccess().at("/hits/hits")).isNotEmpty();
     }
     assertThat(differences).isEmpty();
   }
