@@ -7,14 +7,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiResponse;
+import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,9 +40,9 @@ class OpenSearchComparisonIT {
   private static final int SEARCH_COUNT = 100;
   private static final int WRITE_COUNT = 600;
 
-  /** Finds what docs/saved-searches.md lists as refused in a saved query. */
-  private static final Pattern UNSAVABLE_QUERY =
-      Pattern.compile("\"(unmapped|ids|_id|min_score|now)|\"fields?\":[^:]*\\*");
+  /** With these queries, the peer's percolator disagrees with the peer's searches. */
+  private static final Pattern PEER_PERCOLATOR_DEFECTS =
+      Pattern.compile("phrase_prefix|cross_fields|\"terms\":\\{\"(object\\.)?ip");
 
   private final ApiClient peer =
       new ApiClient(List.of(URI.create(System.getProperty("opensearch.url"))));
@@ -244,31 +248,64 @@ class OpenSearchComparisonIT {
     RandomChoices random = new RandomChoices(seed);
     RandomIndex index = loadIndex("percolate-" + seed, random, 0);
     RandomQueries queries = new RandomQueries(random, index);
-    StringBuilder bulk = new StringBuilder();
-    for (int i = 0; i < 3 * SEARCH_COUNT; i++) {
-      ObjectNode query = queries.createQuery(random.nextInt(0, 2));
-      if (!UNSAVABLE_QUERY.matcher(query.toString()).find()) {
-        bulk.append("{\"index\":{\"_id\":\"q%d\"}}\n{\"query\":%s}\n".formatted(i, query));
-      }
-    }
     for (ApiClient client : List.of(peer, cluster.getClient())) {
       client
           .send("PUT", indexPath + "/_mapping", "{\"properties\":{\"query\":{\"type\":\"percolator\"}}}")
           .requireSuccess();
-      JsonNode response =
-          client.send("POST", indexPath + "/_bulk?refresh=true", bulk.toString()).requireSuccess();
-      assertThat(response.findValues("error")).isEmpty();
     }
+    List<String> items = new ArrayList<>();
+    for (int i = 0; i < 3 * SEARCH_COUNT; i++) {
+      ObjectNode query = queries.createQuery(random.nextInt(0, 2));
+      items.add("{\"index\":{\"_id\":\"q%d\"}}\n{\"query\":%s,\"comparable\":%b}\n".formatted(i, query, !PEER_PERCOLATOR_DEFECTS.matcher(query.toString()).find()));
+    }
+    List<String> savedItems = saveQueries(cluster.getClient(), items);
+    assertThat(savedItems).hasSizeGreaterThan(items.size() / 2);
+    compareSlotsWithSearches(savedItems);
+    assertThat(saveQueries(peer, savedItems)).isEqualTo(savedItems);
     for (int i = 0; i < 10; i++) {
       Responses responses =
           compareSearch(
               """
               {"size":1000,"sort":"_id",
-               "query":{"constant_score":{"filter":{"percolate":{"field":"query","documents":%s}}}}}
+               "query":{"bool":{"filter":[{"term":{"comparable":true}},{"percolate":{"field":"query","documents":%s}}]}}}
               """
                   .formatted(random.createList(1, 6, index::createDocument)));
       assertThat(responses.actual().requireSuccess().at("/hits/hits")).isNotEmpty();
     }
     assertThat(differences).isEmpty();
+  }
+
+  /** Returns the bulk {@code items} that use nothing that docs/saved-searches.md excludes. */
+  private List<String> saveQueries(ApiClient client, List<String> items) throws IOException {
+    JsonNode results =
+        client.send("POST", indexPath + "/_bulk?refresh=true", String.join("", items)).requireSuccess().path("items");
+    assertThat(results.findValues("error"))
+        .allMatch(error -> error.path("reason").asText().contains("a saved query does not support"));
+    return IntStream.range(0, items.size())
+        .filter(i -> results.get(i).findValue("error") == null)
+        .mapToObj(items::get)
+        .toList();
+  }
+
+  /** Percolates the indexed documents. Each saved query must match those that the peer finds with it. */
+  private void compareSlotsWithSearches(List<String> savedItems) throws IOException {
+    String search = "{\"size\":1000,\"sort\":\"_id\",\"_source\":%b,\"query\":%s}";
+    String path = indexPath + "/_search";
+    JsonNode documents = peer.send("POST", path, search.formatted(true, "{\"match_all\":{}}")).requireSuccess();
+    List<String> ids = documents.findValuesAsText("_id");
+    String percolate = "{\"percolate\":{\"field\":\"query\",\"documents\":" + documents.findValues("_source") + "}}";
+    Map<String, List<String>> matchesByQueryId = new HashMap<>();
+    for (JsonNode hit : cluster.getClient().send("POST", path, search.formatted(false, percolate)).requireSuccess().at("/hits/hits")) {
+      matchesByQueryId.put(
+          hit.path("_id").asText(),
+          hit.at("/fields/_percolator_document_slot").valueStream().map(slot -> ids.get(slot.asInt())).toList());
+    }
+    for (String item : savedItems) {
+      JsonNode lines = Json.MAPPER.readTree(item.lines().toList().toString());
+      JsonNode expected = peer.send("POST", path, search.formatted(false, lines.at("/1/query"))).requireSuccess();
+      assertThat(matchesByQueryId.getOrDefault(lines.at("/0/index/_id").asText(), List.of()))
+          .as("%s", item)
+          .isEqualTo(expected.findValuesAsText("_id"));
+    }
   }
 }
