@@ -1,5 +1,8 @@
 package io.cedarline.search.matching;
 
+import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.TermQuery;
+import io.cedarline.search.compile.TermStatisticsSource;
 import io.cedarline.search.compile.DeterministicSearcher;
 import io.cedarline.search.compile.PrefixExpander;
 import java.util.Collection;
@@ -8,7 +11,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.util.BytesRef;
 
 /** Compiles a saved query without a document. One thread owns an instance. */
-final class PlaceholderSearcher extends DeterministicSearcher implements PrefixExpander {
+final class PlaceholderSearcher extends DeterministicSearcher implements PrefixExpander, TermStatisticsSource {
   private boolean hasExpandedPrefix;
 
   PlaceholderSearcher() {
@@ -22,7 +25,14 @@ final class PlaceholderSearcher extends DeterministicSearcher implements PrefixE
     return List.of(prefix.bytes());
   }
 
-  /** Returns whether the query must be compiled again for each document. */
+  /** Any term may occur in a later document. {@code cross_fields} drops one that has no document. */
+@Override public int countDocuments(Term term) { return 1; }
+
+@Override public TermQuery createTermQuery(Term term, int documentFrequency) { return new TermQuery(term); }
+
+@Override public CollectionStatistics collectionStatistics(String field) { return new CollectionStatistics(field, 1, 1, 1, 1); }
+
+/** Returns whether the query must be compiled again for each document. */
   boolean hasExpandedPrefix() {
     return hasExpandedPrefix;
   }

@@ -35,6 +35,7 @@ class PercolatorTest {
       """
       {'properties':{'saved':{'type':'percolator'},'title':{'type':'text'},'price':{'type':'long'},
        'tag':{'type':'keyword','index':false},'stock':{'type':'long','doc_values':false},
+       'body':{'type':'text'},'rank':{'type':'rank_feature'},
        'address':{'type':'ip'},'listed':{'type':'date'},'location':{'type':'geo_point'}%s}}
       """;
   private static final String NESTED_MAPPING =
@@ -53,6 +54,12 @@ class PercolatorTest {
       {'match_bool_prefix':{'title':{'query':'w## w#','operator':'and'}}}
       {'simple_query_string':{'query':'w## +-w#*','fields':['title']}}
       {'wildcard':{'title':'w?#'}}
+      {'multi_match':{'query':'w## w##','type':'cross_fields','fields':['title^2','body']}}
+      {'multi_match':{'query':'w## w#','type':'phrase_prefix','fields':['title','body']}}
+      {'rank_feature':{'field':'rank'}}
+      {'distance_feature':{'field':'listed','origin':'2026-01-01','pivot':'1d'}}
+      {'boosting':{'positive':{'term':{'price':#}},'negative':{'match_all':{}},'negative_boost':0}}
+      {'function_score':{'query':{'term':{'body':'w##'}},'random_score':{}}}
       {'regexp':{'title':'w#[#4]'}}
       {'term':{'tag':'t#'}}
       {'term':{'price':#}}
@@ -135,7 +142,7 @@ class PercolatorTest {
     return TestSchemas.parseJson(
         fillDigits(
             "{'title':['w## w## w## w##','w##"
-                + " w##'],'price':#,'tag':'t#','stock':#,'address':'10.0.0.#','offers':[{'a':#,'b':#},{'a':#,'b':#}]}"));
+                + " w##'],'body':'w## w##','rank':1#,'price':#,'tag':'t#','stock':#,'address':'10.0.0.#','offers':[{'a':#,'b':#},{'a':#,'b':#}]}"));
   }
 
   private String fillDigits(String template) {
