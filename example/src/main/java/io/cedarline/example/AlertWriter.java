@@ -67,7 +67,8 @@ final class AlertWriter implements SqlFeedStore.PageWriter {
     do {
       hits = fetchHits(request);
       for (JsonNode hit : hits) {
-        for (ListingBatch.Alert alert : batch.findAlerts(hit.at("/fields/_percolator_document_slot"))) {
+        for (ListingBatch.Alert alert :
+            batch.findAlerts(hit.at("/fields/_percolator_document_slot"))) {
           insert.setString(1, hit.path("_id").asText());
           insert.setString(2, alert.event().documentId());
           insert.setString(3, alert.event().eventId());

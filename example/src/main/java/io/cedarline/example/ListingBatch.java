@@ -31,7 +31,8 @@ final class ListingBatch {
   private long byteCount;
 
   boolean hasCapacityFor(FeedEvent event) {
-    return documents.size() + 2 <= MAX_DOCUMENT_COUNT && byteCount + event.json().length <= MAX_BYTES;
+    return documents.size() + 2 <= MAX_DOCUMENT_COUNT
+        && byteCount + event.json().length <= MAX_BYTES;
   }
 
   void addEvent(FeedEvent event) {

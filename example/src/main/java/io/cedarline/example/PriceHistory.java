@@ -17,7 +17,8 @@ import java.util.List;
 
 /** Appends a row to {@code price_history} for each event of a pull consumer, until it is killed. */
 public final class PriceHistory {
-  private static final String TABLE = "price_history (listing_id TEXT NOT NULL, seq_no BIGINT NOT NULL, price NUMERIC)";
+  private static final String TABLE =
+      "price_history (listing_id TEXT NOT NULL, seq_no BIGINT NOT NULL, price NUMERIC)";
 
   private PriceHistory() {}
 

@@ -34,7 +34,9 @@ final class SqlFeedStore implements FeedStore<SQLException> {
   }
 
   /** {@code outputTable} is the name and the columns of the table that {@code writer} fills. */
-  static SqlFeedStore open(Connection database, String consumer, String outputTable, PageWriter writer) throws SQLException {
+  static SqlFeedStore open(
+      Connection database, String consumer, String outputTable, PageWriter writer)
+      throws SQLException {
     try (Statement statement = database.createStatement()) {
       statement.execute(
           "CREATE TABLE IF NOT EXISTS feed_cursor"

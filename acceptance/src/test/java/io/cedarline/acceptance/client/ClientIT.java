@@ -167,7 +167,8 @@ class ClientIT {
   }
 
   /** SQLite's rollback journal exists exactly while a transaction has uncommitted changes. */
-  static void killInTransaction(CommandProcess example, Path database, IORunnable load) throws Exception {
+  static void killInTransaction(CommandProcess example, Path database, IORunnable load)
+      throws Exception {
     Polling.waitUntil(
         "the example is paused in a transaction",
         () -> {

@@ -88,7 +88,8 @@ class SavedSearchAlertsIT {
         assertSlots(officialClient);
         cluster.restart(List.of(leader));
         cluster.awaitGreen();
-        String task = sendRequest("POST", "/saved/_reshard", "{'number_of_shards':4}").path("task").asText();
+        String task =
+            sendRequest("POST", "/saved/_reshard", "{'number_of_shards':4}").path("task").asText();
         waitUntil(
             "the split has ended",
             () -> {
@@ -163,7 +164,8 @@ class SavedSearchAlertsIT {
     List<Write> writes = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
       Item listing = new Item(WORDS.get(random.nextInt(3)), 25 * random.nextInt(13));
-      writes.add(replaceListing("l" + random.nextInt(15), random.nextInt(8) == 0 ? ABSENT : listing));
+      writes.add(
+          replaceListing("l" + random.nextInt(15), random.nextInt(8) == 0 ? ABSENT : listing));
     }
     assertThat(client.writeBulk(writes)).hasOnlyElementsOfType(WriteResult.Success.class);
   }
@@ -181,7 +183,10 @@ class SavedSearchAlertsIT {
     }
     return after.equals(ABSENT)
         ? Write.delete("listings", id)
-        : Write.index("listings", id, "{\"title\":\"Old %s\",\"price\":%d}".formatted(after.word, after.price));
+        : Write.index(
+            "listings",
+            id,
+            "{\"title\":\"Old %s\",\"price\":%d}".formatted(after.word, after.price));
   }
 
   private String getJdbcUrl() {

@@ -250,13 +250,18 @@ class OpenSearchComparisonIT {
     RandomQueries queries = new RandomQueries(random, index);
     for (ApiClient client : List.of(peer, cluster.getClient())) {
       client
-          .send("PUT", indexPath + "/_mapping", "{\"properties\":{\"query\":{\"type\":\"percolator\"}}}")
+          .send(
+              "PUT",
+              indexPath + "/_mapping",
+              "{\"properties\":{\"query\":{\"type\":\"percolator\"}}}")
           .requireSuccess();
     }
     List<String> items = new ArrayList<>();
     for (int i = 0; i < 3 * SEARCH_COUNT; i++) {
       ObjectNode query = queries.createQuery(random.nextInt(0, 2));
-      items.add("{\"index\":{\"_id\":\"q%d\"}}\n{\"query\":%s,\"comparable\":%b}\n".formatted(i, query, !PEER_PERCOLATOR_DEFECTS.matcher(query.toString()).find()));
+      items.add(
+          "{\"index\":{\"_id\":\"q%d\"}}\n{\"query\":%s,\"comparable\":%b}\n"
+              .formatted(i, query, !PEER_PERCOLATOR_DEFECTS.matcher(query.toString()).find()));
     }
     List<String> savedItems = saveQueries(cluster.getClient(), items);
     assertThat(savedItems).hasSizeGreaterThan(items.size() / 2);
@@ -278,31 +283,51 @@ class OpenSearchComparisonIT {
   /** Returns the bulk {@code items} that use nothing that docs/saved-searches.md excludes. */
   private List<String> saveQueries(ApiClient client, List<String> items) throws IOException {
     JsonNode results =
-        client.send("POST", indexPath + "/_bulk?refresh=true", String.join("", items)).requireSuccess().path("items");
+        client
+            .send("POST", indexPath + "/_bulk?refresh=true", String.join("", items))
+            .requireSuccess()
+            .path("items");
     assertThat(results.findValues("error"))
-        .allMatch(error -> error.path("reason").asText().contains("a saved query does not support"));
+        .allMatch(
+            error -> error.path("reason").asText().contains("a saved query does not support"));
     return IntStream.range(0, items.size())
         .filter(i -> results.get(i).findValue("error") == null)
         .mapToObj(items::get)
         .toList();
   }
 
-  /** Percolates the indexed documents. Each saved query must match those that the peer finds with it. */
+  /**
+   * Percolates the indexed documents. Each saved query must match those that the peer finds with
+   * it.
+   */
   private void compareSlotsWithSearches(List<String> savedItems) throws IOException {
     String search = "{\"size\":1000,\"sort\":\"_id\",\"_source\":%b,\"query\":%s}";
     String path = indexPath + "/_search";
-    JsonNode documents = peer.send("POST", path, search.formatted(true, "{\"match_all\":{}}")).requireSuccess();
+    JsonNode documents =
+        peer.send("POST", path, search.formatted(true, "{\"match_all\":{}}")).requireSuccess();
     List<String> ids = documents.findValuesAsText("_id");
-    String percolate = "{\"percolate\":{\"field\":\"query\",\"documents\":" + documents.findValues("_source") + "}}";
+    String percolate =
+        "{\"percolate\":{\"field\":\"query\",\"documents\":"
+            + documents.findValues("_source")
+            + "}}";
     Map<String, List<String>> matchesByQueryId = new HashMap<>();
-    for (JsonNode hit : cluster.getClient().send("POST", path, search.formatted(false, percolate)).requireSuccess().at("/hits/hits")) {
+    for (JsonNode hit :
+        cluster
+            .getClient()
+            .send("POST", path, search.formatted(false, percolate))
+            .requireSuccess()
+            .at("/hits/hits")) {
       matchesByQueryId.put(
           hit.path("_id").asText(),
-          hit.at("/fields/_percolator_document_slot").valueStream().map(slot -> ids.get(slot.asInt())).toList());
+          hit.at("/fields/_percolator_document_slot")
+              .valueStream()
+              .map(slot -> ids.get(slot.asInt()))
+              .toList());
     }
     for (String item : savedItems) {
       JsonNode lines = Json.MAPPER.readTree(item.lines().toList().toString());
-      JsonNode expected = peer.send("POST", path, search.formatted(false, lines.at("/1/query"))).requireSuccess();
+      JsonNode expected =
+          peer.send("POST", path, search.formatted(false, lines.at("/1/query"))).requireSuccess();
       assertThat(matchesByQueryId.getOrDefault(lines.at("/0/index/_id").asText(), List.of()))
           .as("%s", item)
           .isEqualTo(expected.findValuesAsText("_id"));

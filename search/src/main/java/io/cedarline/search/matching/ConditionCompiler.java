@@ -38,6 +38,7 @@ import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
@@ -168,7 +169,9 @@ public final class ConditionCompiler {
               synonyms.getTerms().stream().map(Term::bytes).toList(),
               boost,
               isScored);
-      case TermInSetQuery terms -> translateTerms(terms.getField(), listTerms(terms), boost, false);
+      case TermInSetQuery terms
+          when !terms.getRewriteMethod().equals(MultiTermQuery.DOC_VALUES_REWRITE) ->
+          translateTerms(terms.getField(), listTerms(terms), boost, false);
       case ColumnQuery column -> {
         heapBytes +=
             column.getPredicate() instanceof ValuePredicate.Range ? 0 : column.ramBytesUsed();

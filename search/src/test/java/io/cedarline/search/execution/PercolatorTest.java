@@ -54,6 +54,10 @@ class PercolatorTest {
       {'match_bool_prefix':{'title':{'query':'w## w#','operator':'and'}}}
       {'simple_query_string':{'query':'w## +-w#*','fields':['title']}}
       {'wildcard':{'title':'w?#'}}
+      {'terms':{'address':['2001:db8::1','10.0.0.#']}}
+      {'terms':{'tag':['t#','t#']}}
+      {'prefix':{'tag':'t#'}}
+      {'terms':{'stock':[#,#]}}
       {'multi_match':{'query':'w## w##','type':'cross_fields','fields':['title^2','body']}}
       {'multi_match':{'query':'w## w#','type':'phrase_prefix','fields':['title','body']}}
       {'rank_feature':{'field':'rank'}}
@@ -141,8 +145,8 @@ class PercolatorTest {
   private ObjectNode createSource() {
     return TestSchemas.parseJson(
         fillDigits(
-            "{'title':['w## w## w## w##','w##"
-                + " w##'],'body':'w## w##','rank':1#,'price':#,'tag':'t#','stock':#,'address':'10.0.0.#','offers':[{'a':#,'b':#},{'a':#,'b':#}]}"));
+            "{'title':['w## w## w## w##','w## w##'],'body':'w##"
+                + " w##','rank':1#,'price':#,'tag':'t#','stock':#,'address':'10.0.0.#','offers':[{'a':#,'b':#},{'a':#,'b':#}]}"));
   }
 
   private String fillDigits(String template) {

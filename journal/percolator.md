@@ -1,0 +1,47 @@
+# Saved queries as keys of the term dictionary
+
+## Problem
+
+Ten million saved searches must meet 4,500 new listings a second on 16 cores, which leaves 3.5 ms of CPU time for a listing.
+Parsing and compiling one saved query takes about 10 µs, so that can be done for hits, but not for candidates.
+
+## Where the queries live
+
+| Option | Estimate | Outcome |
+|---|---|---|
+| `QueryMatcher`, as the result cache uses it | About 400 bytes of heap for each query, or 4 GB, rebuilt after every restart | Not built |
+| Index each required term alone, and count the matching terms of each query | A filter that all queries share, such as `status: active`, has a posting for each | Not built |
+| **Index the sorted hashes of all required terms as one term, followed by the compiled `Condition`** | No heap for queries, and no statistics to choose a rare term. Equal queries share a term. | Built |
+
+The compiler, the conditions and the analysed document are those of the result cache. What a condition leaves unknown, such as a phrase, Lucene
+decides on an index of that one document. An index of the whole batch would let other documents use up `max_expansions`.
+
+## Finding the keys
+
+`experiments/saved-search-rate.sh`: one node with a million synthetic searches in four shards, batches of 100 listings, and five matches for each listing. The node and its driver
+shared four cores of a busy machine. The figures are three successive rounds of one run for each design, and every answer was checked.
+
+| Design | Listings per CPU second |
+|---|---|
+| Walk the dictionary as a trie, and seek past a branch after six rejected terms (81447e4d) | 510; 567; 603 |
+| **Enumerate each document's subsets through a Bloom filter of key prefixes, and add grid cells to the keys of areas** | 2,154; 2,453; 2,625 |
+
+The first design spent 78% of its time in the traversal. The guess that a batch would amortise the seeks was wrong: most of them decompressed a block of 2 KB to learn that a
+key does not exist, and 40 of a listing's 55 terms were in a field that no query names. The filter and the cells were not timed apart. The cells can account for
+little at this size, because decoding and evaluating candidates took only 7% before them.
+
+Now a third of the time probes filters, 14% reads terms, 16% analyses the batch (once for the query and once for the fetch), and 17% renders hits. If the enumeration would
+cost more than reading the whole segment, it is abandoned for that. This also bounds the work for a long document, whose false positives would multiply at each depth.
+
+## What was wrong at first
+
+Both bugs lost matches, and the comparison with OpenSearch found both. A saved query is compiled without documents, and is not rewritten.
+
+- `cross_fields` drops a term that no document has, and so dropped all.
+- `terms` on a field with only doc values is a `TermInSetQuery` until it is rewritten, and was taken for a query on indexed terms.
+
+## Not done
+
+- Hits score 1. OpenSearch's scores would need every query's JSON in the index.
+- The first search of a segment builds its filter, in one pass over its terms. The filters are outside the memory budgets.
+- Prefixes, fuzzy words and `nested` clauses add nothing to a key.
