@@ -158,7 +158,7 @@ class Cluster:
         ) as bench:
             for line in bench.stdout or []:
                 lines.append(line)
-                if events and line.startswith("quiet ["):
+                if events and line.startswith("quiet [") and "100%" in line:
                     next(events, None)
         if bench.returncode not in (0, 3):
             raise SystemExit("".join(lines))

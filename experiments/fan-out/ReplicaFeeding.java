@@ -33,7 +33,7 @@ public final class ReplicaFeeding {
   private static final SearchIndexId ID =
       new SearchIndexId(new ShardId(new UUID(0, 1), HashRange.ALL), 1);
   private static final long SECOND_NANOS = 1_000_000_000;
-  private static final int WINDOW_SECONDS = 40;
+  private static final int WINDOW_SECONDS = 30;
   private static final int WINDOW_COUNT = 6;
 
   private final Path directory;
@@ -102,6 +102,10 @@ public final class ReplicaFeeding {
           .mapToObj(number -> createVersion(number, Json.toBytes(workload.createListing(number))))
           .gather(Gatherers.windowFixed(20_000))
           .forEach(index::upsertAll);
+      index.refresh().release();
+      while (index.countMerges() > 0) {
+        LockSupport.parkNanos(SECOND_NANOS);
+      }
       index.commit(1, new byte[0]);
     }
   }

@@ -171,7 +171,21 @@ final class SegmentCopy {
         segments.remove(name).decRef();
       }
       publishedNames = names;
-      return new MultiReader(leaves, false);
+      // The resident cache needs a key and close listeners, which a MultiReader lacks.
+      IndexReader lifetime =
+          StandardDirectoryReader.open(diskDirectory, new SegmentInfos(Version.LATEST.major), null, null, null);
+      return new MultiReader(leaves, false) {
+        @Override
+        public CacheHelper getReaderCacheHelper() {
+          return lifetime.getReaderCacheHelper();
+        }
+
+        @Override
+        protected void doClose() throws IOException {
+          lifetime.close();
+          super.doClose();
+        }
+      };
     }
 
     private static SegmentReader applyDeletions(SegmentReader segment, DataInputStream input)
