@@ -30,19 +30,16 @@ import org.slf4j.LoggerFactory;
 /**
  * This node's copy of the cluster state. A version becomes visible once it is on disk, so a restart
  * without a metadata majority keeps every route. The control loop owns the mutable fields.
- *
- * <p>The file {@code cluster-state} is an {@link AtomicFile} of one complete {@link StateDelta}, as
- * JSON. Every later format must keep its field {@code featureLevel}, which older releases read.
  */
 public final class LocalState {
   static final ErrorType CLUSTER_MISMATCH = new ErrorType(409, "cluster_uuid_mismatch_exception");
 
   private static final Logger LOG = LoggerFactory.getLogger(LocalState.class);
-  private static final String FILE_NAME = "cluster-state";
+
   private static final int MAX_FORMAT_VERSION = 255;
 
   private final NodeRuntime runtime;
-  private final AtomicFile<StateDelta> file;
+  private final StateFiles files;
   private final EventLoop loop;
   private final Executor diskExecutor;
   private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
@@ -60,18 +57,12 @@ public final class LocalState {
     this.loop = loop;
     this.diskExecutor = diskExecutor;
     disk.createDirectories(directory);
-    file =
-        new AtomicFile<>(
-            disk,
-            directory.resolve(FILE_NAME),
-            StateDelta.OLDEST_FORMAT_VERSION,
-            StateDelta.FORMAT_VERSION,
-            Codec.ofJson(StateDelta.class));
-    latestState = readFile();
+    files = new StateFiles(disk, directory);
+    latestState = readFiles();
     visibleState = latestState;
     if (hasFirstLevelState(disk, directory)) {
       // Stores level 2 before any replica writes a format of that level.
-      file.write(StateDelta.of(latestState));
+      files.writeState(latestState);
     }
   }
 
@@ -105,7 +96,7 @@ public final class LocalState {
     AtomicFile<JsonNode> file =
         new AtomicFile<>(
             disk,
-            directory.resolve(FILE_NAME),
+            directory.resolve(StateFiles.BASE_FILE_NAME),
             StateDelta.OLDEST_FORMAT_VERSION,
             MAX_FORMAT_VERSION,
             Codec.ofJson(JsonNode.class));
@@ -119,13 +110,11 @@ public final class LocalState {
     }
   }
 
-  private ClusterState readFile() {
+  private ClusterState readFiles() {
     try {
-      return file.exists()
-          ? file.read().migrateFirstLevel().applyTo(ClusterState.EMPTY)
-          : ClusterState.EMPTY;
+      return files.readState();
     } catch (CorruptDataException e) {
-      LOG.warn("{} is damaged; the node fetches the cluster state from its seeds", file.path(), e);
+      LOG.warn("the stored cluster state is damaged; the node fetches it from its seeds", e);
       return ClusterState.EMPTY;
     }
   }
@@ -226,7 +215,7 @@ public final class LocalState {
   /** On a full disk the node carries on: deleting a consumer or an index is what frees space. */
   private void writeFile(ClusterState state) {
     try {
-      file.write(StateDelta.of(state));
+      files.writeState(state);
     } catch (DiskFullException e) {
       LOG.warn("cannot store version {} of the cluster state: {}", state.version(), e.toString());
     }
