@@ -159,6 +159,17 @@ class SearchReplicasTest {
   }
 
   @Test
+  void theNodesOfARemovedGroupStayEmptyLongEnoughForADrain() {
+    startCluster(3, 4, 4, 2);
+    cluster.runFor(Duration.ofSeconds(30));
+    setReplicaCount(1);
+    awaitLayout();
+    assertThat(searchNodes)
+        .filteredOn(node -> node.getProcess().getReplication().getStatuses().isEmpty())
+        .hasSize(2);
+  }
+
+  @Test
   void votersTakeOverFromKilledSearchNodesUntilReplacementsHaveCopies() {
     startCluster(3, 4, 2, 2);
     searchNodes.forEach(SimulatedNode::kill);

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  * state.
  */
 public final class SearchLayoutController implements ClusterController {
-  /** Nodes that join within this time of each other cause one new layout, not one each. */
+  /**
+   * Nodes that join within this time of each other cause one new layout, not one each. The nodes
+   * that a lower {@code number_of_search_replicas} frees stay unused for as long, so that they can
+   * be drained.
+   */
   private static final Duration JOIN_DELAY = Duration.ofSeconds(30);
 
   private record Inputs(long stateVersion, AssignSearchNodes command) {}
@@ -28,6 +32,8 @@ public final class SearchLayoutController implements ClusterController {
   private final MetadataClient metadata;
   private final Duration deadNodeTimeout;
   private Set<NodeId> knownNodes = Set.of();
+  private long knownVersion;
+  private int knownReplicaCount;
   private Deadline joinDelayEnd;
   private @Nullable Inputs settledInputs;
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
@@ -41,12 +47,24 @@ public final class SearchLayoutController implements ClusterController {
     metadata.registerCommand(AssignSearchNodes.class);
   }
 
+  private void observeState(ClusterState state) {
+    int replicaCount =
+        state.indices().values().stream()
+            .mapToInt(index -> index.parseSettings().getSearchReplicaCount())
+            .sum();
+    if (!knownNodes.equals(state.nodes().keySet()) || replicaCount < knownReplicaCount) {
+      joinDelayEnd = Deadline.after(clock, JOIN_DELAY);
+    }
+    knownVersion = state.version();
+    knownNodes = state.nodes().keySet();
+    knownReplicaCount = replicaCount;
+  }
+
   @Override
   public void runStep(ClusterSnapshot snapshot) {
     ClusterState state = snapshot.state();
-    if (!knownNodes.equals(state.nodes().keySet())) {
-      knownNodes = state.nodes().keySet();
-      joinDelayEnd = Deadline.after(clock, JOIN_DELAY);
+    if (state.version() != knownVersion) {
+      observeState(state);
     }
     List<NodeId> deadNodes =
         snapshot.silences().entrySet().stream()
