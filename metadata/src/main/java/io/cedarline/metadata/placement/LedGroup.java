@@ -19,7 +19,13 @@ record LedGroup(
     int targetVoterCount,
     boolean movable,
     long lastComparedReplica,
-    ReplicaSize size) {
+    ReplicaSize size,
+    int writeWeight) {
+  /** Returns what a replica, or the leadership, adds to its node's total load. */
+  int getWeight() {
+    return size.getWeight() + writeWeight;
+  }
+
   boolean isCompared(ReplicaId member) {
     return member.number() <= lastComparedReplica;
   }

@@ -9,7 +9,7 @@ import java.util.UUID;
 
 /**
  * Counts replicas or leaders per node: of each index, and in total, where each counts with its
- * {@link ReplicaSize#getWeight}. One thread owns an instance.
+ * {@link LedGroup#getWeight}. One thread owns an instance.
  */
 final class NodeLoads {
   private record IndexOnNode(UUID indexUuid, NodeId node) {}

@@ -59,6 +59,7 @@ final class PlacementController implements ClusterController {
   private final Consumer<PlacementAction> sender;
   private final NodeHistory history;
   private final OutageTracker outages;
+  private final WriteRates writeRates = new WriteRates();
   private final Map<ShardId, PendingAction> pendingActions = new TreeMap<>();
   private final Map<NodeId, Deadline> nextDeletionTimes = new TreeMap<>();
   private long term;
@@ -154,6 +155,7 @@ final class PlacementController implements ClusterController {
     for (NodeReport report : snapshot.reports().values()) {
       ReplicaSize.estimateAll(report).forEach((id, size) -> sizes.merge(id, size, selectLarger));
     }
+    writeRates.retainShards(state.routes().keySet());
     SortedMap<ShardId, LedGroup> groups = new TreeMap<>();
     for (IndexMetadata index : state.indices().values()) {
       int voterCount = VoterCounts.computeTarget(state, index);
@@ -161,6 +163,13 @@ final class PlacementController implements ClusterController {
           state.getRunningTasks(index.uuid()).stream()
               .allMatch(task -> task.type() == Task.Type.REPAIR);
       for (ShardRoute route : state.getRoutes(index.uuid())) {
+        reports
+            .findLeader(route.shardId())
+            .map(leader -> leader.shard())
+            .ifPresent(
+                shard ->
+                    writeRates.recordSequence(
+                        route.shardId(), shard.nextSequence(), clock.getNanoTime()));
         reports
             .findLeader(route.shardId())
             .ifPresent(
@@ -172,7 +181,8 @@ final class PlacementController implements ClusterController {
                             voterCount,
                             movable,
                             leader.shard() == null ? 0 : leader.shard().lastComparedReplica(),
-                            sizes.getOrDefault(route.shardId(), ReplicaSize.ZERO))));
+                            sizes.getOrDefault(route.shardId(), ReplicaSize.ZERO),
+                            writeRates.getWeight(route.shardId()))));
       }
     }
     reports
@@ -186,7 +196,8 @@ final class PlacementController implements ClusterController {
                         computeMetadataVoterCount(state, leader.replica()),
                         true,
                         Long.MAX_VALUE,
-                        ReplicaSize.ZERO)));
+                        ReplicaSize.ZERO,
+                        0)));
     return groups;
   }
 

@@ -38,7 +38,7 @@ final class PlacementPlan {
       Collection<PlacementAction> pendingActions) {
     this.nodes = nodes;
     Map<ShardId, Integer> weights = new HashMap<>();
-    groups.forEach(group -> weights.put(group.getShardId(), group.size().getWeight()));
+    groups.forEach(group -> weights.put(group.getShardId(), group.getWeight()));
     replicaLoads = new NodeLoads(weights);
     leaderLoads = new NodeLoads(weights);
     for (LedGroup group : groups) {
