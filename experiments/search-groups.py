@@ -11,6 +11,7 @@ Run it in a checkout. Other options, such as --workload, go to `cedarline bench`
 import argparse
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -25,6 +26,7 @@ DATA_NODE_COUNT = 3
 TIMEOUT_SECONDS = 600
 BASE_PORT = int(os.environ.get("BASE_PORT", "9200"))
 QUEUE_PORT = BASE_PORT + 99
+QUIET_END = re.compile(r"quiet \[#+\]")
 
 
 def get_url(node: int) -> str:
@@ -152,14 +154,14 @@ class Cluster:
         command += [f"--state={self.directory / 'state'}", f"--listings={self.options.listings}"]
         command += [f"--driver-threads={max(1, len(self.driver_cores) - 2)}"]
         command += ["--pid=" + ",".join(str(node.pid) for node in self.processes.values())]
-        lines = []
+        lines: list[str] = []
         with subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         ) as bench:
             for line in bench.stdout or []:
-                lines.append(line)
-                if events and line.startswith("quiet [") and "100%" in line:
+                if events and QUIET_END.match(line) and not QUIET_END.match(lines[-1]):
                     next(events, None)
+                lines.append(line)
         if bench.returncode not in (0, 3):
             raise SystemExit("".join(lines))
         for phase in json.loads(report_file.read_text())["measured"]["phases"]:
