@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -246,10 +247,12 @@ public final class BenchCommand implements Callable<Integer> {
             options.scenario == Scenario.FAILOVER ? FAILOVER_ATTEMPT_TIMEOUT : ATTEMPT_TIMEOUT,
             checkedSearchCount);
     getProgressOutput().printf("Index [%s], seed %d%n", index, settings.workload().seed());
+    Report.Setup setup;
+    Report.Measured measured;
+    Supplier<Reconciliation> checks;
     try (WorkloadRun run = new WorkloadRun(target, settings, earlier, getProgressOutput());
         IndexLease lease = local == null ? new IndexLease(run, catalog.stateFile) : null) {
-      Report.Setup setup =
-          describeSetup(target.engine(), sizes.withShardCount(run.getShardCount()), settings);
+      setup = describeSetup(target.engine(), sizes.withShardCount(run.getShardCount()), settings);
       Double loadSeconds = run.prepareIndex().map(load -> load.toMillis() / 1000.0).orElse(null);
       if (disablesCaches) {
         run.disableCaches();
@@ -257,16 +260,20 @@ public final class BenchCommand implements Callable<Integer> {
       PhaseRecorder recorder = new PhaseRecorder(options, run);
       new ScenarioRunner(options, sizes, run, recorder, local, getProgressOutput()).runScenario();
       recorder.getFigures().addMemory(run.getNodePids(), measuresLiveHeap);
-      Reconciliation reconciliation = run.reconcile();
-      if (lease != null && reconciliation.isCorrect()) {
-        lease.keepIndex();
-      }
-      return new Report(
-          setup,
+      measured =
           new Report.Measured(
-              loadSeconds, recorder.getResults(), recorder.getFigures().getValuesByName()),
-          reconciliation);
+              loadSeconds, recorder.getResults(), recorder.getFigures().getValuesByName());
+      checks = run.prepareReconciliation();
+      if (lease != null && catalog.stateFile != null) {
+        Reconciliation reconciliation = checks.get();
+        if (reconciliation.isCorrect()) {
+          lease.keepIndex();
+        }
+        return new Report(setup, measured, reconciliation);
+      }
     }
+    getProgressOutput().println("Checking the answers; the cluster is no longer needed.");
+    return new Report(setup, measured, checks.get());
   }
 
   private Report.Setup describeSetup(Engine engine, Sizes sizes, RunSettings settings) {

@@ -23,7 +23,7 @@ final class EventOptions {
   @Option(
       names = "--fault-command",
       paramLabel = "COMMAND",
-      description = "For events: a shell command that starts a fault of your own.")
+      description = "For events and peak: a shell command that starts a fault of your own.")
   @Nullable String faultCommand;
 
   @Option(
@@ -41,8 +41,10 @@ final class EventOptions {
   }
 
   void checkOptions(Scenario scenario) {
-    if (scenario != Scenario.EVENTS && (!events.isEmpty() || faultCommand != null)) {
-      throw new IllegalArgumentException("--event and --fault-command need scenario events");
+    if (scenario != Scenario.EVENTS
+        && (!events.isEmpty() || (faultCommand != null && scenario != Scenario.PEAK))) {
+      throw new IllegalArgumentException(
+          "--event and --fault-command need scenario events; peak takes only the latter");
     }
     boolean runsCommands = getEvents().contains(Event.COMMAND);
     if (runsCommands != (faultCommand != null) || runsCommands != (recoveryCommand != null)) {

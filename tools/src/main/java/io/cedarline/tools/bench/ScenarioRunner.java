@@ -86,6 +86,11 @@ final class ScenarioRunner {
       case REPRICE -> runJobRounds("reprice", BulkJob.REPRICE);
       case LOAD -> runJobRounds("load", BulkJob.LOAD);
     }
+    if (options.scenario == Scenario.PEAK && options.events.faultCommand != null) {
+      Pace searchPace = Objects.requireNonNull(recorder.getLastPhase().searchPace());
+      new EventRounds(options, sizes, run, recorder, cluster)
+          .runRounds(searchPace.requestsPerSecond());
+    }
     Integer reshardCount = options.reshardCount;
     if (reshardCount != null) {
       measureTask("resharding", "reshard", () -> run.reshardIndex(reshardCount));

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one index through set-up, phases of traffic and reconciliation. One thread owns it. */
@@ -308,6 +309,11 @@ public final class WorkloadRun implements AutoCloseable {
 
   /** Compares the feeds and a sample of searches with the acknowledged edits. It ends the run. */
   public Reconciliation reconcile() throws IOException, InterruptedException {
+    return prepareReconciliation().get();
+  }
+
+  /** Fetches all that the checks need. The result computes them without the cluster. */
+  public Supplier<Reconciliation> prepareReconciliation() throws IOException, InterruptedException {
     index.awaitGreen();
     if (expiry != null) {
       expiry.stop();
@@ -339,11 +345,16 @@ public final class WorkloadRun implements AutoCloseable {
             ? layout
             : target.engine().createLayout(shardCount, true);
     List<LiveSearchSample.Answer> pages = selectLivePages();
-    if (!pages.isEmpty()) {
-      checkLivePages(new LiveSearchSample(pages, generator, liveLayout), expiredIds);
-    }
+    LiveSearchSample liveSample = new LiveSearchSample(pages, generator, liveLayout);
     SearchSample sample = new SearchSample(answers, generator, layout);
-    return replayCatalog(expiredIds, sample, documentCount, pages.size());
+    Set<String> finalExpiredIds = expiredIds;
+    long finalDocumentCount = documentCount;
+    return () -> {
+      if (!pages.isEmpty()) {
+        checkLivePages(liveSample, finalExpiredIds);
+      }
+      return replayCatalog(finalExpiredIds, sample, finalDocumentCount, pages.size());
+    };
   }
 
   /** Each phase has the same share, so that a saturated one does not displace that of a fault. */
