@@ -89,7 +89,7 @@ final class ChangeMessages {
   /**
    * The encoded form of a {@link LoggedChanges}.
    *
-   * @param changes consecutive {@link StreamedChange}s, or null if they cannot be stated exactly
+   * @param changes from {@link StreamedChange#encodeAll}, or null if they cannot be stated exactly
    */
   record Batch(int startChecksum, long endIndex, int endChecksum, byte @Nullable [] changes) {
     int getByteCount() {

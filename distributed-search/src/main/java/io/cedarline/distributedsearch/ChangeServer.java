@@ -161,7 +161,7 @@ final class ChangeServer {
               logged.startChecksum(),
               logged.endIndex(),
               logged.endChecksum(),
-              changes != null && changes.length <= 2 * MAX_REPLY_BYTES ? changes : null));
+              changes));
     } catch (RuntimeException e) {
       LOG.debug("cannot read the changes of shard [{}] after {}", key.viewShardId, key.position, e);
       return Optional.empty();

@@ -15,7 +15,7 @@ import org.apache.lucene.util.compress.LZ4;
 /**
  * Encodes a complete {@link SearchResponse} for the cache, and for a node that forwarded the
  * search. From feature level 3 on, a maintained response is compressed: {@link #COMPRESSED_MARKER},
- * the shard count that overrides the response's, and the length and the LZ4 block of the plain
+ * the shard count that overrides the response's, and the {@link CompressedBytes} of the plain
  * form.
  */
 final class ResponseCodec {
@@ -26,20 +26,8 @@ final class ResponseCodec {
   private ResponseCodec() {}
 
   static byte[] encodeCompressed(SearchResponse response) {
-    byte[] plain = encode(response, estimateByteCount(response));
-    // This is the largest size of an LZ4 block.
-    byte[] block = new byte[plain.length + plain.length / 255 + 16];
-    ByteArrayDataOutput output = new ByteArrayDataOutput(block);
-    try {
-      LZ4.compress(plain, 0, plain.length, output, new LZ4.FastCompressionHashTable());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return startCompressed(response.shardCount(), output.getPosition())
-        .writeVarLong(plain.length)
-        .writeRawBytes(block, 0, output.getPosition())
-        .toByteArray();
-  }
+    byte[] block = CompressedBytes.compress(encode(response, estimateByteCount(response)));
+return startCompressed(response.shardCount(), block.length).writeRawBytes(block, 0, block.length).toByteArray(); }
 
   private static BinaryWriter startCompressed(int shardCount, int byteCount) {
     return new BinaryWriter(HIT_BYTES + byteCount)
@@ -122,20 +110,7 @@ final class ResponseCodec {
       return readResponse(input, shardCount, tookMillis);
     }
     shardCount = input.readVarInt();
-    int plainLength = input.readVarInt();
-    plainSizeListener.accept(plainLength);
-    byte[] plain = new byte[plainLength];
-    int blockLength = input.getRemainingByteCount();
-    try {
-      LZ4.decompress(
-          new ByteArrayDataInput(bytes, bytes.length - blockLength, blockLength),
-          plainLength,
-          plain,
-          0);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    input = new BinaryReader(plain);
+    input = new BinaryReader(CompressedBytes.decompress(bytes, bytes.length - input.getRemainingByteCount(), plainSizeListener));
     int _ = input.readVarInt();
     return readResponse(input, shardCount, tookMillis);
   }

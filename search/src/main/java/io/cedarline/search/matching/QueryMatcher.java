@@ -1,5 +1,8 @@
 package io.cedarline.search.matching;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,11 +13,13 @@ import org.apache.lucene.util.ArrayUtil;
 /**
  * Finds, among many queries, the few that a document can match. One thread owns an instance.
  *
- * <p>Each query is listed under its rarest set of required terms. Beside it, a signature has two
- * bits for each single required term, so that most queries of a list are rejected by one AND.
+ * <p>Each query is listed under its rarest set of required terms. Beside it are 16-bit fingerprints of up to four other
+ * required terms, and one {@link RequiredRange}, so a list rejects most queries without reading their objects.
  */
 public final class QueryMatcher<T> {
   private static final int COUNTER_COUNT = 1 << 14;
+private static final int MAX_RANGE_FIELD_COUNT = Byte.MAX_VALUE;
+private static final byte NO_RANGE = -1; 
 
   /** Stands for a term that every document has. */
   private static final int UNIVERSAL_HASH = 0;
@@ -38,7 +43,12 @@ public final class QueryMatcher<T> {
 
   private static final class QueryList<T> {
     final List<Registration<T>> registrations = new ArrayList<>(1);
-    long[] signatures = new long[1];
+    long[] fingerprints = new long[1];
+byte[] rangeFieldIndexes = new byte[1];
+
+/** The minimum and maximum of each query. */
+long[] bounds = new long[2];
+
     int size;
   }
 
@@ -47,22 +57,28 @@ public final class QueryMatcher<T> {
   /** How many documents had a term, by the low bits of its hash. */
   private final long[] documentCounts = new long[COUNTER_COUNT];
 
-  private long documentNumber;
+  /** The fingerprints of the current document's terms. */
+private final boolean[] isFingerprintPresent = new boolean[1 << Character.SIZE];
+
+private final List<String> rangeFields = new ArrayList<>();
+
+/** The values of each of {@link #rangeFields} in both versions, once they have been read. */
+private final long[] @Nullable [] rangeValues = new long[MAX_RANGE_FIELD_COUNT][];
+
+private long documentNumber;
 
   public Registration<T> addQuery(Condition condition, T value) {
     List<int[]> requiredTerms = condition.listRequiredTerms();
-    long signature = computeSignature(requiredTerms);
-    int[] rarestTerms = {UNIVERSAL_HASH};
-    long minCost = Long.MAX_VALUE;
-    for (int[] terms : requiredTerms) {
-
-      long cost = estimateCost(terms);
-      if (cost < minCost) {
-        minCost = cost;
-        rarestTerms = terms;
-      }
-    }
-    Registration<T> registration =
+    List<int[]> sortedTerms = new ArrayList<>(requiredTerms);
+sortedTerms.sort(Comparator.comparingLong(this::estimateCost));
+int[] rarestTerms = sortedTerms.isEmpty() ? new int[] {UNIVERSAL_HASH} : sortedTerms.removeFirst();
+long fingerprints = 0;
+for (int[] terms : sortedTerms.reversed()) {
+  // The rarest term ends in the lowest bits, and the most frequent ones are shifted out.
+  fingerprints = terms.length == 1 ? (fingerprints << Character.SIZE) | computeFingerprint(terms[0]) : fingerprints;
+}
+    RequiredRange range = RequiredRange.findRange(condition);
+Registration<T> registration =
         new Registration<>(value, Arrays.stream(rarestTerms).sorted().distinct().toArray());
     for (int i = 0; i < registration.termHashes.length; i++) {
       QueryList<T> list = listsByTermHash.get(registration.termHashes[i]);
@@ -72,13 +88,23 @@ public final class QueryMatcher<T> {
       }
       registration.listIndexes[i] = list.size;
       list.registrations.add(registration);
-      list.signatures = ArrayUtil.grow(list.signatures, list.size + 1);
-      list.signatures[list.size++] = signature;
+      list.fingerprints = ArrayUtil.grow(list.fingerprints, list.size + 1); list.rangeFieldIndexes = ArrayUtil.grow(list.rangeFieldIndexes, list.size + 1);
+list.bounds = ArrayUtil.grow(list.bounds, 2 * (list.size + 1));
+list.rangeFieldIndexes[list.size] = range == null ? NO_RANGE : addRangeField(range.field());
+if (range != null) { list.bounds[2 * list.size] = range.minimum(); list.bounds[2 * list.size + 1] = range.maximum(); }
+list.fingerprints[list.size++] = fingerprints;
     }
     return registration;
   }
 
-  /** Before any document is known, the lengths of the lists keep queries off a shared filter. */
+  private byte addRangeField(String field) {
+if (!rangeFields.contains(field) && rangeFields.size() < MAX_RANGE_FIELD_COUNT) { rangeFields.add(field); }
+return rangeFields.contains(field) ? (byte) rangeFields.indexOf(field) : NO_RANGE;
+}
+
+private static int computeFingerprint(int termHash) { return termHash >>> Character.SIZE; }
+
+/** Before any document is known, the lengths of the lists keep queries off a shared filter. */
   private long estimateCost(int[] termHashes) {
     long cost = 0;
     for (int hash : termHashes) {
@@ -115,7 +141,7 @@ public final class QueryMatcher<T> {
       Registration<T> last = list.registrations.remove(--list.size);
       if (index < list.size) {
         list.registrations.set(index, last);
-        list.signatures[index] = list.signatures[list.size];
+        list.fingerprints[index] = list.fingerprints[list.size]; list.rangeFieldIndexes[index] = list.rangeFieldIndexes[list.size]; System.arraycopy(list.bounds, 2 * list.size, list.bounds, 2 * index, 2);
         last.listIndexes[Arrays.binarySearch(last.termHashes, hash)] = index;
       } else if (list.size == 0) {
         listsByTermHash.remove(hash);
@@ -124,29 +150,50 @@ public final class QueryMatcher<T> {
   }
 
   /**
-   * Passes to {@code consumer}, once each, at least the values of all queries that a document with
-   * some of {@code termHashes} can match.
+   * Passes to {@code consumer}, once each, at least the values of all queries that a version of a change can match. {@code termHashes} has the terms of both. {@code versions} yields null if their doc values are not known.
    */
-  public void findCandidates(int[] termHashes, Consumer<T> consumer) {
-    documentNumber++;
-    long absentBits = ~computeSignature(termHashes);
+  public void findCandidates(int[] termHashes, Supplier<@Nullable DocumentChange> versions, Consumer<T> consumer) {
+    documentNumber++; Arrays.fill(rangeValues, 0, rangeFields.size(), null);
+    
     for (int hash : termHashes) {
 
-      documentCounts[hash & (COUNTER_COUNT - 1)]++;
+      documentCounts[hash & (COUNTER_COUNT - 1)]++; isFingerprintPresent[computeFingerprint(hash)] = true;
     }
-    scanList(UNIVERSAL_HASH, absentBits, consumer);
-    for (int hash : termHashes) {
-      scanList(hash, absentBits, consumer);
-    }
+    scanList(UNIVERSAL_HASH, versions, consumer);
+for (int hash : termHashes) { scanList(hash, versions, consumer); }
+for (int hash : termHashes) { isFingerprintPresent[computeFingerprint(hash)] = false; }
+}
+
+private boolean areAllPresent(long fingerprints) {
+  for (long rest = fingerprints; rest != 0; rest >>>= Character.SIZE) {
+    if (!isFingerprintPresent[(char) rest]) { return false; }
   }
+  return true;
+}
 
-  private void scanList(int termHash, long absentBits, Consumer<T> consumer) {
+private boolean mayBeInRange(QueryList<T> list, int index, Supplier<@Nullable DocumentChange> versions) {
+int fieldIndex = list.rangeFieldIndexes[index];
+if (fieldIndex == NO_RANGE) { return true; }
+long[] values = rangeValues[fieldIndex];
+if (values == null) {
+  DocumentChange change = versions.get();
+  if (change == null) { return true; }
+  values = change.readNumbers(rangeFields.get(fieldIndex));
+  rangeValues[fieldIndex] = values;
+}
+for (long value : values) {
+  if (value >= list.bounds[2 * index] && value <= list.bounds[2 * index + 1]) { return true; }
+}
+return false;
+}
+
+private void scanList(int termHash, Supplier<@Nullable DocumentChange> versions, Consumer<T> consumer) {
     QueryList<T> list = listsByTermHash.get(termHash);
     if (list == null) {
       return;
     }
     for (int i = 0; i < list.size; i++) {
-      if ((list.signatures[i] & absentBits) == 0) {
+      if (areAllPresent(list.fingerprints[i]) && mayBeInRange(list, i, versions)) {
         Registration<T> registration = list.registrations.get(i);
         if (registration.lastDocumentNumber != documentNumber) {
           registration.lastDocumentNumber = documentNumber;

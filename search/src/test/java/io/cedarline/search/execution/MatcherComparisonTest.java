@@ -114,7 +114,7 @@ class MatcherComparisonTest {
                   null,
                   AnalyzedDocument.analyze(schema, search.getFields(), id, Json.toBytes(source)));
           List<CompiledSearch> candidates = new ArrayList<>();
-          matcher.findCandidates(change.computeTermHashes(), candidates::add);
+          matcher.findCandidates(change.computeTermHashes(), () -> change, candidates::add);
           skippedCount += 1 - candidates.size();
           CompiledSearch.Effect effect =
               candidates.isEmpty()
