@@ -122,8 +122,6 @@ Two clusters at once saturated the machine, which was a mistake. The runs that e
 cause is not known. The hit rate follows the number of searches served: the simulation needs 2 million for 46% and 60
 million for 70%. A comparison therefore needs several minutes at full size, and cannot be had from 75,000 searches.
 
-## Not done
+## Later work
 
-- A new epoch of statistics makes all scored searches miss at once, and a new dynamic field all searches.
-- The busiest results have no second copy, so a lost zone takes a third of the cache.
-- Searches that read the clock are not cached.
+[The next entry](cost-of-maintained-results.md) has warm measurements, a faster matcher, and results that outlast epochs and new fields.
