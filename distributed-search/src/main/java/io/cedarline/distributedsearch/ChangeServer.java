@@ -157,11 +157,7 @@ final class ChangeServer {
               ? StreamedChange.encodeAll(key.projection, key.position.range(), logged)
               : null;
       return Optional.of(
-          new Batch(
-              logged.startChecksum(),
-              logged.endIndex(),
-              logged.endChecksum(),
-              changes));
+          new Batch(logged.startChecksum(), logged.endIndex(), logged.endChecksum(), changes));
     } catch (RuntimeException e) {
       LOG.debug("cannot read the changes of shard [{}] after {}", key.viewShardId, key.position, e);
       return Optional.empty();

@@ -251,10 +251,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
       interval
           .changes()
           .forEachMatch(
-              0,
-              change ->
-                  matcher.findCandidates(
-                      change.getTermHashes(), member -> applyChange(member, change)));
+              0, change -> change.findCandidates(matcher, member -> applyChange(member, change)));
       counters.add(NodeCounter.SEARCH_CACHE_CHANGES, interval.changes().getCount());
       recentChanges.addInterval(interval, now);
       byteCount += interval.changes().getByteCount();

@@ -4,19 +4,13 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.shard.Document;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.IntConsumer;
-import org.apache.lucene.store.ByteArrayDataInput;
-import org.apache.lucene.store.ByteArrayDataOutput;
-import org.apache.lucene.util.compress.LZ4;
 
 /**
  * Encodes a complete {@link SearchResponse} for the cache, and for a node that forwarded the
  * search. From feature level 3 on, a maintained response is compressed: {@link #COMPRESSED_MARKER},
- * the shard count that overrides the response's, and the {@link CompressedBytes} of the plain
- * form.
+ * the shard count that overrides the response's, and the {@link CompressedBytes} of the plain form.
  */
 final class ResponseCodec {
   private static final int HIT_BYTES = 64;
@@ -27,7 +21,10 @@ final class ResponseCodec {
 
   static byte[] encodeCompressed(SearchResponse response) {
     byte[] block = CompressedBytes.compress(encode(response, estimateByteCount(response)));
-return startCompressed(response.shardCount(), block.length).writeRawBytes(block, 0, block.length).toByteArray(); }
+    return startCompressed(response.shardCount(), block.length)
+        .writeRawBytes(block, 0, block.length)
+        .toByteArray();
+  }
 
   private static BinaryWriter startCompressed(int shardCount, int byteCount) {
     return new BinaryWriter(HIT_BYTES + byteCount)
@@ -110,7 +107,10 @@ return startCompressed(response.shardCount(), block.length).writeRawBytes(block,
       return readResponse(input, shardCount, tookMillis);
     }
     shardCount = input.readVarInt();
-    input = new BinaryReader(CompressedBytes.decompress(bytes, bytes.length - input.getRemainingByteCount(), plainSizeListener));
+    input =
+        new BinaryReader(
+            CompressedBytes.decompress(
+                bytes, bytes.length - input.getRemainingByteCount(), plainSizeListener));
     int _ = input.readVarInt();
     return readResponse(input, shardCount, tookMillis);
   }

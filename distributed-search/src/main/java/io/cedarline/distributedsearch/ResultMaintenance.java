@@ -207,8 +207,10 @@ final class ResultMaintenance {
     indices.values().removeIf(MaintainedIndex::isClosed);
     SearchedIndex key = SearchedIndex.of(fill.index);
     // A result that was admitted before its stream exhausted the budget must not start another.
-boolean mayStartStream = indices.size() < MAX_INDEX_COUNT && (fill.budget.hasCredit() || getMode(fill.index) == CacheMaintenance.ALWAYS);
-if (fill.result.isRetained && (mayStartStream || indices.containsKey(key))) {
+    boolean mayStartStream =
+        indices.size() < MAX_INDEX_COUNT
+            && (fill.budget.hasCredit() || getMode(fill.index) == CacheMaintenance.ALWAYS);
+    if (fill.result.isRetained && (mayStartStream || indices.containsKey(key))) {
       MaintainedIndex index =
           indices.computeIfAbsent(key, _ -> new MaintainedIndex(this, context, fill));
       maintainedUuids.add(key.uuid());

@@ -35,7 +35,7 @@ final class StreamedChange {
   /** A larger source is left out, so a page that needs it is searched again. */
   private static final int MAX_SOURCE_BYTES = 8 << 10;
 
-private static final int MAX_SEQUENCE_BYTES = 4 << 20;
+  private static final int MAX_SEQUENCE_BYTES = 4 << 20;
 
   private final Projection projection;
   private final long logIndex;
@@ -57,7 +57,9 @@ private static final int MAX_SEQUENCE_BYTES = 4 << 20;
     private long[] signatures = {};
     private int count;
 
-    Sequence(Projection projection, byte[] compressed) { this.projection = projection; bytes = CompressedBytes.decompress(compressed, 0, _ -> {});
+    Sequence(Projection projection, byte[] compressed) {
+      this.projection = projection;
+      bytes = CompressedBytes.decompress(compressed, 0, _ -> {});
       for (int offset = 0; offset < bytes.length; count++) {
         StreamedChange change = new StreamedChange(projection, bytes, offset);
         offsets = ArrayUtil.grow(offsets, count + 1);
@@ -113,7 +115,7 @@ private static final int MAX_SEQUENCE_BYTES = 4 << 20;
   }
 
   /** Returns the {@link CompressedBytes} of the changes, or null if they are too large. */
-static byte @Nullable [] encodeAll(Projection projection, HashRange range, LoggedChanges logged) {
+  static byte @Nullable [] encodeAll(Projection projection, HashRange range, LoggedChanges logged) {
     List<UnaryOperator<byte[]>> selectors =
         projection.sources().stream().map(SourceFilter::createSelector).toList();
     BinaryWriter output = new BinaryWriter();
@@ -157,7 +159,10 @@ static byte @Nullable [] encodeAll(Projection projection, HashRange range, Logge
           .writeVarLong(hashes.length);
       Arrays.stream(hashes).forEach(output::writeInt);
       output.writeBytes(body.toByteArray());
-    } return output.size() <= MAX_SEQUENCE_BYTES ? CompressedBytes.compress(output.toByteArray()) : null;
+    }
+    return output.size() <= MAX_SEQUENCE_BYTES
+        ? CompressedBytes.compress(output.toByteArray())
+        : null;
   }
 
   private static long findAmbiguousFields(List<String> fields, List<DocumentChange> variants) {
@@ -200,7 +205,10 @@ static byte @Nullable [] encodeAll(Projection projection, HashRange range, Logge
     return logIndex;
   }
 
-  <T> void findCandidates(QueryMatcher<T> matcher, Consumer<T> consumer) { matcher.findCandidates(termHashes, () -> ambiguousFieldBits == 0 ? getChange() : null, consumer); }
+  <T> void findCandidates(QueryMatcher<T> matcher, Consumer<T> consumer) {
+    matcher.findCandidates(
+        termHashes, () -> ambiguousFieldBits == 0 ? getChange() : null, consumer);
+  }
 
   /**
    * Returns whether the values of any of {@code fields} depend on which schema has indexed them.

@@ -482,22 +482,29 @@ class MaintainedResultsTest {
   }
 
   @Test
-void forwardedHitsFollowEditsTheClockAndASplit() {
-startCluster(12, 4, "always");
-writeDocument("dated", "{'day':'1970-01-02'}");
-List<String> bodies = List.of(CHEAPEST, "{'sort':'price','size':12}", "{'query':{'range':{'day':{'gte':'now/d'}}},'size':0}");
-for (int round = 0; round < 6; round++) {
-  if (round == 3) { fixture.reshard(8); }
-  nowMillis = Duration.ofHours(12L * round).toMillis();
-  editDocuments(3);
-  awaitVisibility();
-  IntStream.range(0, 100).forEach(_ -> startSearch(0, parseRequest("{'size':0}"), SearchOptions.DEFAULT));
-  bodies.forEach(this::compareAnswers);
-}
-assertThat(sumCounter(NodeCounter.SEARCHES_FORWARDED)).isPositive();
-}
+  void forwardedHitsFollowEditsTheClockAndASplit() {
+    startCluster(12, 4, "always");
+    writeDocument("dated", "{'day':'1970-01-02'}");
+    List<String> bodies =
+        List.of(
+            CHEAPEST,
+            "{'sort':'price','size':12}",
+            "{'query':{'range':{'day':{'gte':'now/d'}}},'size':0}");
+    for (int round = 0; round < 6; round++) {
+      if (round == 3) {
+        fixture.reshard(8);
+      }
+      nowMillis = Duration.ofHours(12L * round).toMillis();
+      editDocuments(3);
+      awaitVisibility();
+      IntStream.range(0, 100)
+          .forEach(_ -> startSearch(0, parseRequest("{'size':0}"), SearchOptions.DEFAULT));
+      bodies.forEach(this::compareAnswers);
+    }
+    assertThat(sumCounter(NodeCounter.SEARCHES_FORWARDED)).isPositive();
+  }
 
-@Test
+  @Test
   void busyClusterRunsASearchOnce() {
     startCluster(12, 4, "always");
     // In the first round, the search is new to each coordinator.

@@ -13,15 +13,15 @@ public record DocumentChange(
     @Nullable AnalyzedDocument before,
     @Nullable AnalyzedDocument after) {
   /** Returns the numeric doc values of {@code field} in both versions. */
-long[] readNumbers(String field) {
-long[] oldValues = before == null ? new long[0] : before.readNumbers(field);
-long[] newValues = after == null ? new long[0] : after.readNumbers(field);
-long[] values = Arrays.copyOf(oldValues, oldValues.length + newValues.length);
-System.arraycopy(newValues, 0, values, oldValues.length, newValues.length);
-return values;
-}
+  long[] readNumbers(String field) {
+    long[] oldValues = before == null ? new long[0] : before.readNumbers(field);
+    long[] newValues = after == null ? new long[0] : after.readNumbers(field);
+    long[] values = Arrays.copyOf(oldValues, oldValues.length + newValues.length);
+    System.arraycopy(newValues, 0, values, oldValues.length, newValues.length);
+    return values;
+  }
 
-/** Returns the hashes of the terms of both versions, for {@link QueryMatcher#findCandidates}. */
+  /** Returns the hashes of the terms of both versions, for {@link QueryMatcher#findCandidates}. */
   public int[] computeTermHashes() {
     return Stream.concat(Stream.ofNullable(before), Stream.ofNullable(after))
         .flatMapToInt(AnalyzedDocument::streamTermHashes)

@@ -1,25 +1,26 @@
 package io.cedarline.search.matching;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, among many queries, the few that a document can match. One thread owns an instance.
  *
- * <p>Each query is listed under its rarest set of required terms. Beside it are 16-bit fingerprints of up to four other
- * required terms, and one {@link RequiredRange}, so a list rejects most queries without reading their objects.
+ * <p>Each query is listed under its rarest set of required terms. Beside it are 16-bit fingerprints
+ * of up to four other required terms, and one {@link RequiredRange}, so a list rejects most queries
+ * without reading their objects.
  */
 public final class QueryMatcher<T> {
   private static final int COUNTER_COUNT = 1 << 14;
-private static final int MAX_RANGE_FIELD_COUNT = Byte.MAX_VALUE;
-private static final byte NO_RANGE = -1; 
+  private static final int MAX_RANGE_FIELD_COUNT = Byte.MAX_VALUE;
+  private static final byte NO_RANGE = -1;
 
   /** Stands for a term that every document has. */
   private static final int UNIVERSAL_HASH = 0;
@@ -44,10 +45,10 @@ private static final byte NO_RANGE = -1;
   private static final class QueryList<T> {
     final List<Registration<T>> registrations = new ArrayList<>(1);
     long[] fingerprints = new long[1];
-byte[] rangeFieldIndexes = new byte[1];
+    byte[] rangeFieldIndexes = new byte[1];
 
-/** The minimum and maximum of each query. */
-long[] bounds = new long[2];
+    /** The minimum and maximum of each query. */
+    long[] bounds = new long[2];
 
     int size;
   }
@@ -58,27 +59,31 @@ long[] bounds = new long[2];
   private final long[] documentCounts = new long[COUNTER_COUNT];
 
   /** The fingerprints of the current document's terms. */
-private final boolean[] isFingerprintPresent = new boolean[1 << Character.SIZE];
+  private final boolean[] isFingerprintPresent = new boolean[1 << Character.SIZE];
 
-private final List<String> rangeFields = new ArrayList<>();
+  private final List<String> rangeFields = new ArrayList<>();
 
-/** The values of each of {@link #rangeFields} in both versions, once they have been read. */
-private final long[] @Nullable [] rangeValues = new long[MAX_RANGE_FIELD_COUNT][];
+  /** The values of each of {@link #rangeFields} in both versions, once they have been read. */
+  private final long[] @Nullable [] rangeValues = new long[MAX_RANGE_FIELD_COUNT][];
 
-private long documentNumber;
+  private long documentNumber;
 
   public Registration<T> addQuery(Condition condition, T value) {
     List<int[]> requiredTerms = condition.listRequiredTerms();
     List<int[]> sortedTerms = new ArrayList<>(requiredTerms);
-sortedTerms.sort(Comparator.comparingLong(this::estimateCost));
-int[] rarestTerms = sortedTerms.isEmpty() ? new int[] {UNIVERSAL_HASH} : sortedTerms.removeFirst();
-long fingerprints = 0;
-for (int[] terms : sortedTerms.reversed()) {
-  // The rarest term ends in the lowest bits, and the most frequent ones are shifted out.
-  fingerprints = terms.length == 1 ? (fingerprints << Character.SIZE) | computeFingerprint(terms[0]) : fingerprints;
-}
+    sortedTerms.sort(Comparator.comparingLong(this::estimateCost));
+    int[] rarestTerms =
+        sortedTerms.isEmpty() ? new int[] {UNIVERSAL_HASH} : sortedTerms.removeFirst();
+    long fingerprints = 0;
+    for (int[] terms : sortedTerms.reversed()) {
+      // The rarest term ends in the lowest bits, and the most frequent ones are shifted out.
+      fingerprints =
+          terms.length == 1
+              ? (fingerprints << Character.SIZE) | computeFingerprint(terms[0])
+              : fingerprints;
+    }
     RequiredRange range = RequiredRange.findRange(condition);
-Registration<T> registration =
+    Registration<T> registration =
         new Registration<>(value, Arrays.stream(rarestTerms).sorted().distinct().toArray());
     for (int i = 0; i < registration.termHashes.length; i++) {
       QueryList<T> list = listsByTermHash.get(registration.termHashes[i]);
@@ -88,23 +93,31 @@ Registration<T> registration =
       }
       registration.listIndexes[i] = list.size;
       list.registrations.add(registration);
-      list.fingerprints = ArrayUtil.grow(list.fingerprints, list.size + 1); list.rangeFieldIndexes = ArrayUtil.grow(list.rangeFieldIndexes, list.size + 1);
-list.bounds = ArrayUtil.grow(list.bounds, 2 * (list.size + 1));
-list.rangeFieldIndexes[list.size] = range == null ? NO_RANGE : addRangeField(range.field());
-if (range != null) { list.bounds[2 * list.size] = range.minimum(); list.bounds[2 * list.size + 1] = range.maximum(); }
-list.fingerprints[list.size++] = fingerprints;
+      list.fingerprints = ArrayUtil.grow(list.fingerprints, list.size + 1);
+      list.rangeFieldIndexes = ArrayUtil.grow(list.rangeFieldIndexes, list.size + 1);
+      list.bounds = ArrayUtil.grow(list.bounds, 2 * (list.size + 1));
+      list.rangeFieldIndexes[list.size] = range == null ? NO_RANGE : addRangeField(range.field());
+      if (range != null) {
+        list.bounds[2 * list.size] = range.minimum();
+        list.bounds[2 * list.size + 1] = range.maximum();
+      }
+      list.fingerprints[list.size++] = fingerprints;
     }
     return registration;
   }
 
   private byte addRangeField(String field) {
-if (!rangeFields.contains(field) && rangeFields.size() < MAX_RANGE_FIELD_COUNT) { rangeFields.add(field); }
-return rangeFields.contains(field) ? (byte) rangeFields.indexOf(field) : NO_RANGE;
-}
+    if (!rangeFields.contains(field) && rangeFields.size() < MAX_RANGE_FIELD_COUNT) {
+      rangeFields.add(field);
+    }
+    return rangeFields.contains(field) ? (byte) rangeFields.indexOf(field) : NO_RANGE;
+  }
 
-private static int computeFingerprint(int termHash) { return termHash >>> Character.SIZE; }
+  private static int computeFingerprint(int termHash) {
+    return termHash >>> Character.SIZE;
+  }
 
-/** Before any document is known, the lengths of the lists keep queries off a shared filter. */
+  /** Before any document is known, the lengths of the lists keep queries off a shared filter. */
   private long estimateCost(int[] termHashes) {
     long cost = 0;
     for (int hash : termHashes) {
@@ -141,7 +154,9 @@ private static int computeFingerprint(int termHash) { return termHash >>> Charac
       Registration<T> last = list.registrations.remove(--list.size);
       if (index < list.size) {
         list.registrations.set(index, last);
-        list.fingerprints[index] = list.fingerprints[list.size]; list.rangeFieldIndexes[index] = list.rangeFieldIndexes[list.size]; System.arraycopy(list.bounds, 2 * list.size, list.bounds, 2 * index, 2);
+        list.fingerprints[index] = list.fingerprints[list.size];
+        list.rangeFieldIndexes[index] = list.rangeFieldIndexes[list.size];
+        System.arraycopy(list.bounds, 2 * list.size, list.bounds, 2 * index, 2);
         last.listIndexes[Arrays.binarySearch(last.termHashes, hash)] = index;
       } else if (list.size == 0) {
         listsByTermHash.remove(hash);
@@ -150,44 +165,63 @@ private static int computeFingerprint(int termHash) { return termHash >>> Charac
   }
 
   /**
-   * Passes to {@code consumer}, once each, at least the values of all queries that a version of a change can match. {@code termHashes} has the terms of both. {@code versions} yields null if their doc values are not known.
+   * Passes to {@code consumer}, once each, at least the values of all queries that a version of a
+   * change can match. {@code termHashes} has the terms of both. {@code versions} yields null if
+   * their doc values are not known.
    */
-  public void findCandidates(int[] termHashes, Supplier<@Nullable DocumentChange> versions, Consumer<T> consumer) {
-    documentNumber++; Arrays.fill(rangeValues, 0, rangeFields.size(), null);
-    
+  public void findCandidates(
+      int[] termHashes, Supplier<@Nullable DocumentChange> versions, Consumer<T> consumer) {
+    documentNumber++;
+    Arrays.fill(rangeValues, 0, rangeFields.size(), null);
+
     for (int hash : termHashes) {
 
-      documentCounts[hash & (COUNTER_COUNT - 1)]++; isFingerprintPresent[computeFingerprint(hash)] = true;
+      documentCounts[hash & (COUNTER_COUNT - 1)]++;
+      isFingerprintPresent[computeFingerprint(hash)] = true;
     }
     scanList(UNIVERSAL_HASH, versions, consumer);
-for (int hash : termHashes) { scanList(hash, versions, consumer); }
-for (int hash : termHashes) { isFingerprintPresent[computeFingerprint(hash)] = false; }
-}
-
-private boolean areAllPresent(long fingerprints) {
-  for (long rest = fingerprints; rest != 0; rest >>>= Character.SIZE) {
-    if (!isFingerprintPresent[(char) rest]) { return false; }
+    for (int hash : termHashes) {
+      scanList(hash, versions, consumer);
+    }
+    for (int hash : termHashes) {
+      isFingerprintPresent[computeFingerprint(hash)] = false;
+    }
   }
-  return true;
-}
 
-private boolean mayBeInRange(QueryList<T> list, int index, Supplier<@Nullable DocumentChange> versions) {
-int fieldIndex = list.rangeFieldIndexes[index];
-if (fieldIndex == NO_RANGE) { return true; }
-long[] values = rangeValues[fieldIndex];
-if (values == null) {
-  DocumentChange change = versions.get();
-  if (change == null) { return true; }
-  values = change.readNumbers(rangeFields.get(fieldIndex));
-  rangeValues[fieldIndex] = values;
-}
-for (long value : values) {
-  if (value >= list.bounds[2 * index] && value <= list.bounds[2 * index + 1]) { return true; }
-}
-return false;
-}
+  private boolean areAllPresent(long fingerprints) {
+    for (long rest = fingerprints; rest != 0; rest >>>= Character.SIZE) {
+      if (!isFingerprintPresent[(char) rest]) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-private void scanList(int termHash, Supplier<@Nullable DocumentChange> versions, Consumer<T> consumer) {
+  private boolean mayBeInRange(
+      QueryList<T> list, int index, Supplier<@Nullable DocumentChange> versions) {
+    int fieldIndex = list.rangeFieldIndexes[index];
+    if (fieldIndex == NO_RANGE) {
+      return true;
+    }
+    long[] values = rangeValues[fieldIndex];
+    if (values == null) {
+      DocumentChange change = versions.get();
+      if (change == null) {
+        return true;
+      }
+      values = change.readNumbers(rangeFields.get(fieldIndex));
+      rangeValues[fieldIndex] = values;
+    }
+    for (long value : values) {
+      if (value >= list.bounds[2 * index] && value <= list.bounds[2 * index + 1]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void scanList(
+      int termHash, Supplier<@Nullable DocumentChange> versions, Consumer<T> consumer) {
     QueryList<T> list = listsByTermHash.get(termHash);
     if (list == null) {
       return;

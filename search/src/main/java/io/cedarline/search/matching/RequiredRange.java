@@ -14,7 +14,12 @@ record RequiredRange(String field, long minimum, long maximum) {
       case Conditions.AnyValue value -> findRange(value.field(), value.predicate());
       case Conditions.Constant constant -> findRange(constant.filter());
       case Conditions.FunctionScore scored -> findRange(scored.inner());
-      case Conditions.Bool bool -> bool.required().stream().map(RequiredRange::findRange).filter(Objects::nonNull).findFirst().orElse(null);
+      case Conditions.Bool bool ->
+          bool.required().stream()
+              .map(RequiredRange::findRange)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
       default -> null;
     };
   }
@@ -27,7 +32,11 @@ record RequiredRange(String field, long minimum, long maximum) {
       case ValuePredicate.AnyOf _ -> null;
       case GeoCircle circle -> findRange(field, circle.bounds());
       // The upper half of a point is its latitude.
-      case GeoBox box -> new RequiredRange(field, (long) box.south() << Integer.SIZE, ((long) box.north() << Integer.SIZE) | 0xFFFF_FFFFL);
+      case GeoBox box ->
+          new RequiredRange(
+              field,
+              (long) box.south() << Integer.SIZE,
+              ((long) box.north() << Integer.SIZE) | 0xFFFF_FFFFL);
     };
   }
 }

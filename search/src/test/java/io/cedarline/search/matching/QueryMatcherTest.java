@@ -37,8 +37,12 @@ class QueryMatcherTest {
       String query =
           "{'match':{'title':{'query':'%s','operator':'%s'}}}"
               .formatted(createText(random.nextInt(1, 4)), random.nextInt(4) == 0 ? "or" : "and");
-      if (random.nextBoolean()) { query = "{'bool':{'filter':[%s,{'range':{'price':{'gte':%d,'lte':%d}}}]}}".formatted(query, random.nextInt(5), random.nextInt(5, 10)); }
-Condition condition =
+      if (random.nextBoolean()) {
+        query =
+            "{'bool':{'filter':[%s,{'range':{'price':{'gte':%d,'lte':%d}}}]}}"
+                .formatted(query, random.nextInt(5), random.nextInt(5, 10));
+      }
+      Condition condition =
           new ConditionCompiler(SCHEMA, null, 0)
               .compileQuery(QueryParser.parse(TestSchemas.parseJson(query)), false);
       entries.add(new Entry(condition, matcher.addQuery(condition, condition)));
@@ -46,11 +50,18 @@ Condition condition =
         matcher.removeQuery(entries.remove(random.nextInt(entries.size())).registration);
       }
 
-      byte[] source = "{\"title\":\"%s\",\"price\":%d}".formatted(createText(5), random.nextInt(10)).getBytes(UTF_8);
-      AnalyzedDocument document = AnalyzedDocument.analyze(SCHEMA, List.of("price", "title"), "id", source);
+      byte[] source =
+          "{\"title\":\"%s\",\"price\":%d}"
+              .formatted(createText(5), random.nextInt(10))
+              .getBytes(UTF_8);
+      AnalyzedDocument document =
+          AnalyzedDocument.analyze(SCHEMA, List.of("price", "title"), "id", source);
       List<Condition> candidates = new ArrayList<>();
-      DocumentChange change = step % 2 == 0 ? new DocumentChange("id", 0, document, null) : new DocumentChange("id", 0, null, document);
-matcher.findCandidates(change.computeTermHashes(), () -> change, candidates::add);
+      DocumentChange change =
+          step % 2 == 0
+              ? new DocumentChange("id", 0, document, null)
+              : new DocumentChange("id", 0, null, document);
+      matcher.findCandidates(change.computeTermHashes(), () -> change, candidates::add);
       candidateCount += candidates.size();
       candidates.removeIf(candidate -> candidate.evaluate(document) < 0);
       matchCount += candidates.size();
