@@ -172,7 +172,9 @@ final class MaintainedIndex implements ChangeStream.Listener {
     if (fill.index().version() > definitionVersion && !tryFollowDefinition()) {
       close();
     }
-    if (closed || !fill.index().mappingsJson().equals(stream.getIndex().mappingsJson())) {
+    if (closed
+        || !fill.index().mappingsJson().equals(stream.getIndex().mappingsJson())
+        || !hasCurrentAnalysis(fill.index())) {
       return;
     }
     budget.chargeCost(MaintenanceBudget.REGISTRATION_NANOS);
@@ -348,9 +350,18 @@ final class MaintainedIndex implements ChangeStream.Listener {
     stream.renewAwaitedLeases();
   }
 
+  /** An update of synonyms changes results without changing any document. */
+  private boolean hasCurrentAnalysis(IndexDefinition index) {
+    return index.version() == stream.getIndex().version()
+        || IndexSchema.of(index)
+            .getSettings()
+            .hasSameAnalysis(IndexSchema.of(stream.getIndex()).getSettings());
+  }
+
   private boolean tryFollowDefinition() {
-    String oldMappings = stream.getIndex().mappingsJson();
-    if (!stream.tryFollowDefinition()) {
+    IndexDefinition previous = stream.getIndex();
+    String oldMappings = previous.mappingsJson();
+    if (!stream.tryFollowDefinition() || !hasCurrentAnalysis(previous)) {
       return false;
     }
     IndexDefinition index = stream.getIndex();

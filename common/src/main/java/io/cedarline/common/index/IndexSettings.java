@@ -235,6 +235,11 @@ public final class IndexSettings {
 
   /** Throws if a node of a cluster at {@code featureLevel} may be unable to read these settings. */
   public void checkFeatureLevel(int featureLevel) {
+    if (featureLevel < FeatureLevel.THIRD
+        && getAnalysis().findParents("updateable").stream()
+            .anyMatch(filter -> filter.has("synonyms"))) {
+      throw SettingsTree.createError("[updateable] requires feature level " + FeatureLevel.THIRD);
+    }
     for (Setting<?> setting :
         List.of(
             ANALYSIS_VERSION,
@@ -260,7 +265,10 @@ public final class IndexSettings {
 
   private static boolean isDynamic(String key) {
     Setting<?> setting = SETTINGS.get(key);
-    return setting == null ? !key.startsWith(ANALYSIS_PREFIX) : setting.mutability() == DYNAMIC;
+    return setting == null
+        ? !key.startsWith(ANALYSIS_PREFIX)
+            || (key.startsWith(ANALYSIS_PREFIX + "filter.") && key.endsWith(".synonyms"))
+        : setting.mutability() == DYNAMIC;
   }
 
   private IndexSettings applyChanges(JsonNode changes, Predicate<String> isChangeable) {
@@ -316,6 +324,10 @@ public final class IndexSettings {
   /** Returns a copy of the nested {@code index.analysis} object, or a missing node. */
   public JsonNode getAnalysis() {
     return nestedSettings.path("index").path("analysis").deepCopy();
+  }
+
+  public boolean hasSameAnalysis(IndexSettings other) {
+    return nestedSettings.at("/index/analysis").equals(other.nestedSettings.at("/index/analysis"));
   }
 
   public int getAnalysisVersion() {

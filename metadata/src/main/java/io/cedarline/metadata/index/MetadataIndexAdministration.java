@@ -28,6 +28,7 @@ import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.metadata.state.PendingFence;
 import io.cedarline.metadata.state.Task;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.SynonymUpdates;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.shard.command.ShardCommand;
 import java.time.Duration;
@@ -238,6 +239,7 @@ public final class MetadataIndexAdministration implements IndexAdministration {
   private IndexDefinition applySettings(IndexDefinition definition, ObjectNode changes) {
     IndexSettings updated = IndexSettings.fromJson(definition.settingsJson()).update(changes);
     updated.checkFeatureLevel(metadata.getState().featureLevel());
+    SynonymUpdates.validateUpdate(IndexSchema.of(definition), updated);
     IndexDefinition next = definition.withSettings(updated.toJson());
     // Merging nothing checks the mappings against the new limits and expiry field.
     String _ = IndexSchema.of(next).mergeMappings(Json.MAPPER.createObjectNode());

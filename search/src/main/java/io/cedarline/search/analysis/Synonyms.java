@@ -44,6 +44,8 @@ final class Synonyms {
       JsonOptions parameters, Analyzer ruleAnalyzer, boolean keepsGraph) throws IOException {
     boolean expands = parameters.getBoolean("expand", true);
     boolean lenient = parameters.getBoolean("lenient", false);
+    // The rules of any filter that only searches use can be updated, with or without this flag.
+    parameters.getBoolean("updateable", false);
     SolrSynonymParser parser = new MeteredParser(expands, ruleAnalyzer);
     for (String rule : parameters.getStrings("synonyms")) {
       try {

@@ -3,6 +3,7 @@ package io.cedarline.search.compile;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.KeywordFieldType;
 import io.cedarline.search.mapping.StringFieldType;
+import io.cedarline.search.mapping.TextFieldType;
 import io.cedarline.search.parse.TermPatterns;
 import io.cedarline.search.query.Fuzziness;
 import io.cedarline.search.query.QueryNode;
@@ -12,10 +13,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
@@ -32,6 +35,10 @@ final class PatternQueries {
   static Query createPrefix(FieldType field, String prefix, boolean caseInsensitive) {
     StringFieldType stringField = requireStringField(field, "prefix");
     if (!caseInsensitive) {
+      Term indexedPrefix = field instanceof TextFieldType text ? text.findPrefixTerm(prefix) : null;
+      if (indexedPrefix != null) {
+        return new ConstantScoreQuery(new TermQuery(indexedPrefix));
+      }
       return new PrefixQuery(
           new Term(field.getName(), stringField.normalize(prefix)), selectRewrite(field));
     }

@@ -86,7 +86,8 @@ public final class QueryCompiler {
                   + " [scroll], and not inside [nested], [wrapper], or the [filter] of [knn],"
                   + " [hybrid] or a function");
       // A search does not compile it, and it has no terms to highlight.
-      case QueryNode.LocalKnn _ -> MatchNoDocsQuery.INSTANCE;
+      case QueryNode.LocalKnn _, QueryNode.Completion _, QueryNode.Spelling _ ->
+          MatchNoDocsQuery.INSTANCE;
       case QueryNode.ScoredIds ids -> {
         context.rejectInSavedQuery("[" + QueryNode.ScoredIds.NAME + "]");
         yield reportErrors(
@@ -159,7 +160,11 @@ public final class QueryCompiler {
               || (nested.scoreMode() != QueryNode.NestedScoreMode.SUM
                   && hasUniformScore(nested.query()));
       case QueryNode.DisMax _, QueryNode.Boosting _, QueryNode.FunctionScore _ -> false;
-      case QueryNode.DistanceFeature _, QueryNode.RankFeature _ -> false;
+      case QueryNode.DistanceFeature _,
+          QueryNode.RankFeature _,
+          QueryNode.Completion _,
+          QueryNode.Spelling _ ->
+          false;
       case QueryNode.Knn _, QueryNode.Hybrid _, QueryNode.LocalKnn _, QueryNode.ScoredIds _ ->
           false;
       case QueryNode.Regexp _, QueryNode.CollapseGroup _, QueryNode.Percolate _ -> true;

@@ -6,7 +6,6 @@ import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.FieldType;
-import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.VectorFieldType;
 import io.cedarline.search.query.KnnOptions;
 import io.cedarline.search.request.SearchRequest;
@@ -20,12 +19,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.index.BinaryDocValues;
-import org.apache.lucene.index.CorruptIndexException;
-import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 
@@ -98,13 +93,7 @@ record NeighborExecution(
   }
 
   private Hit createHit(ScoreDoc neighbor) throws IOException {
-    List<LeafReaderContext> leaves = union.getReader().leaves();
-    LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(neighbor.doc, leaves));
-    BinaryDocValues ids = DocValues.getBinary(leaf.reader(), MetadataFields.ID);
-    if (!ids.advanceExact(neighbor.doc - leaf.docBase)) {
-      throw new CorruptIndexException("document " + neighbor.doc + " lacks an id", leaf.toString());
-    }
-    String id = ids.binaryValue().utf8ToString();
+    String id = union.readId(neighbor.doc);
     UnionReader.Location location = union.locateDocument(neighbor.doc);
     return new Hit(
         id,

@@ -10,6 +10,7 @@ import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.compile.MinScoreQuery;
 import io.cedarline.search.compile.QueryCompiler;
 import io.cedarline.search.compile.QueryRewriter;
+import io.cedarline.search.completion.CompletionOptions;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.memory.LuceneMemory;
@@ -20,6 +21,7 @@ import io.cedarline.search.request.Rescore;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.sort.LuceneSort;
 import io.cedarline.search.sort.SortClause;
+import io.cedarline.search.spelling.SpellingReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +84,15 @@ final class SearchExecution {
       return new NeighborExecution(union, context, evaluator, memory)
           .findHits(
               request, knn.options(), compile(() -> compiler.compileRestricted(knn.filter())));
+    }
+    if (request.query() instanceof QueryNode.Completion completion) {
+      return new CompletionExecution(union, context, memory)
+          .findHits(request, CompletionOptions.parse(completion.suggestion()));
+    }
+    if (request.query() instanceof QueryNode.Spelling spelling) {
+      byte[] counts =
+          new SpellingReader(context, union.getReader(), memory).readCounts(spelling.request());
+      return new QueryResult(0, Float.NaN, List.of(), counts, false);
     }
     Query query = compileMainQuery();
     QueryNode postFilter = request.postFilter();

@@ -1,10 +1,13 @@
 package io.cedarline.search.index;
 
+import io.cedarline.search.mapping.CompletionFieldType;
 import io.cedarline.search.mapping.GraphParameters;
 import org.apache.lucene.codecs.FilterCodec;
 import org.apache.lucene.codecs.KnnVectorsFormat;
+import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.StoredFieldsFormat;
 import org.apache.lucene.codecs.lucene104.Lucene104Codec;
+import org.apache.lucene.search.suggest.document.Completion104PostingsFormat;
 
 /**
  * Lucene's codec without stored fields. Each segment names it, and Lucene loads it as a service.
@@ -16,6 +19,15 @@ public final class SearchCodec extends FilterCodec {
     super(
         "Cedarline1",
         new Lucene104Codec() {
+          private final PostingsFormat completions = new Completion104PostingsFormat();
+
+          @Override
+          public PostingsFormat getPostingsFormatForField(String field) {
+            return CompletionFieldType.isLuceneName(field)
+                ? completions
+                : super.getPostingsFormatForField(field);
+          }
+
           @Override
           public KnnVectorsFormat getKnnVectorsFormatForField(String field) {
             return new VectorFormat(GraphParameters.parseLuceneName(field));

@@ -1,11 +1,15 @@
 package io.cedarline.search.index;
 
 import io.cedarline.search.index.UnionSegment.Occurrence;
+import io.cedarline.search.mapping.MetadataFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiReader;
@@ -59,6 +63,16 @@ public final class UnionReader {
     }
     Occurrence owner = candidates.get(index);
     return new Location(owner.shardIndex(), owner.leaf().docBase + offset);
+  }
+
+  public String readId(int document) throws IOException {
+    List<LeafReaderContext> leaves = reader.leaves();
+    LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(document, leaves));
+    BinaryDocValues ids = DocValues.getBinary(leaf.reader(), MetadataFields.ID);
+    if (!ids.advanceExact(document - leaf.docBase)) {
+      throw new CorruptIndexException("document " + document + " lacks an id", leaf.toString());
+    }
+    return ids.binaryValue().utf8ToString();
   }
 
   /** Returns the number in {@link #getReader} of the first document of a shard's {@code leaf}. */

@@ -158,7 +158,15 @@ record DefinitionValidator(@Nullable IndexSchema previous) {
 
   private static void validateRootFields(ParsedMappings mappings) {
     for (FieldType type : mappings.fields().values()) {
-      if (type instanceof PercolatorFieldType
+      if (type instanceof CompletionFieldType completion) {
+        for (String path : completion.getContextPaths()) {
+          if (!path.isEmpty() && !(mappings.fields().get(path) instanceof StringFieldType)) {
+            throw FieldType.createError(
+                "the [path] [%s] of a context must be a keyword or text field".formatted(path));
+          }
+        }
+      }
+      if ((type instanceof PercolatorFieldType || type instanceof CompletionFieldType)
           && !mappings.nestedPaths().findLevel(type.getName()).equals(NestedPaths.ROOT)) {
         throw FieldType.createError(
             "field [%s] of type [%s] cannot be inside a nested object"

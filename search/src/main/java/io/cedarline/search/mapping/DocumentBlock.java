@@ -25,8 +25,8 @@ final class DocumentBlock implements SourceWalker.Visitor {
   private final List<List<IndexableField>> documents = new ArrayList<>(1);
   private final Predicate<String> includesField;
 
-  DocumentBlock(IndexSchema schema, Predicate<String> includesField) {
-    root = new DocumentFields(schema);
+  DocumentBlock(MappedSource source, Predicate<String> includesField) {
+    root = new DocumentFields(source);
     this.includesField = includesField;
   }
 

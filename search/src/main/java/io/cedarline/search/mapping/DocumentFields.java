@@ -17,31 +17,45 @@ final class DocumentFields {
   private final List<IndexableField> fields = new ArrayList<>(32);
   private final Map<String, AnalyzedField> textFields = new HashMap<>();
   private @Nullable Set<String> markedNames;
+  private @Nullable Map<String, List<String>> stringsByField;
 
   private final TermBudget textBudget;
   private final TermBudget normalizedBudget;
 
-  private final @Nullable IndexSchema schema;
+  private final @Nullable MappedSource source;
 
-  /** Without {@code schema}, the document cannot have a saved query. */
-  DocumentFields(@Nullable IndexSchema schema) {
-    this(schema, new TermBudget(), new TermBudget());
+  /** Without {@code source}, the document cannot have a saved query or a completion. */
+  DocumentFields(@Nullable MappedSource source) {
+    this(source, new TermBudget(), new TermBudget());
   }
 
   private DocumentFields(
-      @Nullable IndexSchema schema, TermBudget textBudget, TermBudget normalizedBudget) {
-    this.schema = schema;
+      @Nullable MappedSource source, TermBudget textBudget, TermBudget normalizedBudget) {
+    this.source = source;
     this.textBudget = textBudget;
     this.normalizedBudget = normalizedBudget;
   }
 
   /** Returns another document of the same source, which shares its budgets. */
   DocumentFields createSibling() {
-    return new DocumentFields(schema, textBudget, normalizedBudget);
+    return new DocumentFields(source, textBudget, normalizedBudget);
   }
 
   IndexSchema getSchema() {
-    return Objects.requireNonNull(schema);
+    return Objects.requireNonNull(source).schema();
+  }
+
+  /** Returns the values that the whole source gives a text or keyword {@code field}. */
+  List<String> readStrings(String field) {
+    if (stringsByField == null) {
+      stringsByField = new HashMap<>();
+    }
+    return stringsByField.computeIfAbsent(
+        field,
+        _ ->
+            getSchema()
+                .readStrings(Objects.requireNonNull(source).source(), Set.of(field))
+                .getOrDefault(field, List.of()));
   }
 
   /** Returns the budget of keywords with a normalizer, which long text cannot use up. */

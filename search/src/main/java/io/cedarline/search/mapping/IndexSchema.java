@@ -42,7 +42,8 @@ public final class IndexSchema {
   private static final ErrorType INVALID_DEFINITION =
       new ErrorType(400, "invalid_index_definition_exception");
 
-  private static final Set<String> THIRD_LEVEL_TYPES = Set.of("percolator");
+  private static final Set<String> THIRD_LEVEL_TYPES =
+      Set.of("percolator", "completion", MappingParser.SEARCH_AS_YOU_TYPE);
 
   /** Keeps even the largest schema cacheable, because every write looks it up. */
   private static final int MAX_SCHEMA_WEIGHT = 8 << 20;
@@ -345,7 +346,7 @@ public final class IndexSchema {
   }
 
   AnalysisLosses findAnalysisLosses(ObjectNode source, Predicate<String> includesField) {
-    DocumentBlock block = new DocumentBlock(this, includesField);
+    DocumentBlock block = new DocumentBlock(new MappedSource(this, source), includesField);
     SourceWalker.walk(mappings.root(), source, block);
     return block.findLosses();
   }
@@ -370,7 +371,7 @@ public final class IndexSchema {
    * validated against older mappings.
    */
   public List<List<IndexableField>> createLuceneDocuments(ObjectNode source) {
-    DocumentBlock block = new DocumentBlock(this, _ -> true);
+    DocumentBlock block = new DocumentBlock(new MappedSource(this, source), _ -> true);
     SourceWalker.walk(mappings.root(), source, block);
     return block.finish();
   }

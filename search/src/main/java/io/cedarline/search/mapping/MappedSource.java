@@ -103,6 +103,7 @@ public record MappedSource(IndexSchema schema, ObjectNode source) {
         .filter(
             type ->
                 type instanceof TextFieldType
+                    || type instanceof CompletionFieldType
                     || (type instanceof KeywordFieldType keyword && keyword.hasNormalizer()))
         .map(FieldType::getName)
         .collect(Collectors.toSet());

@@ -185,7 +185,7 @@ final class MappingNormalizer {
   }
 
   private static @Nullable String findDefault(String type, String key) {
-    boolean isText = type.equals("text");
+    boolean isText = type.equals("text") || type.equals(MappingParser.SEARCH_AS_YOU_TYPE);
     return switch (key) {
       case "doc_values" -> Boolean.toString(!isText && !type.equals("binary"));
       case "norms" -> Boolean.toString(isText);

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the output of {@link MappingNormalizer} into {@link MappingNode}s. Immutable. */
 final class MappingParser {
+  static final String SEARCH_AS_YOU_TYPE = "search_as_you_type";
+
   private static final int MAX_COPY_TARGETS = 32;
   private static final Map<String, DynamicMode> DYNAMIC_MODES =
       Map.of("true", DynamicMode.ADD, "false", DynamicMode.IGNORE, "strict", DynamicMode.REFUSE);
@@ -64,18 +66,37 @@ final class MappingParser {
 
   private FieldMapping parseField(String path, JsonOptions parameters) {
     FieldType type = parseType(path, parameters);
-    List<FieldType> multiFields = new ArrayList<>();
+    List<FieldType> multiFields = new ArrayList<>(createSubfields(type, parameters));
     for (Map.Entry<String, JsonNode> entry : parameters.getEntries("fields")) {
       String multiFieldPath = path + "." + entry.getKey();
       JsonOptions multiFieldParameters = createParameters(multiFieldPath, entry.getValue());
       multiFields.add(parseType(multiFieldPath, multiFieldParameters));
+      multiFields.addAll(createSubfields(multiFields.getLast(), multiFieldParameters));
       multiFieldParameters.rejectUnreadKeys();
+    }
+    if (multiFields.stream().map(FieldType::getName).distinct().count() < multiFields.size()) {
+      throw parameters.createError("[fields] redefines a subfield of [" + SEARCH_AS_YOU_TYPE + "]");
     }
     List<String> copyTargets = parameters.getStrings("copy_to");
     if (copyTargets.size() > MAX_COPY_TARGETS) {
       throw parameters.createError("[copy_to] has more than " + MAX_COPY_TARGETS + " targets");
     }
     return new FieldMapping(type, List.copyOf(multiFields), copyTargets);
+  }
+
+  /** Returns the implicit multi-fields of a {@code search_as_you_type} field. */
+  private List<FieldType> createSubfields(FieldType type, JsonOptions parameters) {
+    List<FieldType> subfields = new ArrayList<>();
+    if (type.getTypeName().equals(SEARCH_AS_YOU_TYPE)) {
+      int maxSize = parameters.getInt("max_shingle_size", 3, 2, 4);
+      for (int size = 2; size <= maxSize; size++) {
+        subfields.add(
+            new TextFieldType(type.getName(), parameters, analyzers, new Shingles(size, false)));
+      }
+      subfields.add(
+          new TextFieldType(type.getName(), parameters, analyzers, new Shingles(maxSize, true)));
+    }
+    return subfields;
   }
 
   private FieldType parseType(String path, JsonOptions parameters) {
@@ -99,12 +120,14 @@ final class MappingParser {
 
   private @Nullable FieldType createType(String path, String typeName, JsonOptions parameters) {
     return switch (typeName) {
-      case "text" -> new TextFieldType(path, parameters, analyzers);
+      case "text", SEARCH_AS_YOU_TYPE ->
+          new TextFieldType(path, parameters, analyzers, Shingles.NONE);
       case "keyword" -> new KeywordFieldType(path, parameters, analyzers);
       case "boolean" -> new BooleanFieldType(path, parameters);
       case "date" -> new DateFieldType(path, parameters);
       case "ip" -> new IpFieldType(path, parameters);
       case "percolator" -> new PercolatorFieldType(path, parameters);
+      case "completion" -> new CompletionFieldType(path, parameters, analyzers);
       case "binary" -> new BinaryFieldType(path, parameters);
       case "knn_vector" -> new VectorFieldType(path, parameters);
       case "rank_feature" -> new RankFeatureFieldType(path, parameters);

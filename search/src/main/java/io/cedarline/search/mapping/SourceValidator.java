@@ -44,7 +44,7 @@ final class SourceValidator implements SourceWalker.Visitor {
   private long characterCount;
   private long estimatedTermCount;
   private int nestedObjectCount;
-  private boolean hasExpensiveQuery;
+  private boolean needsAnalysis;
 
   /** At most this many Lucene documents receive the current value. */
   private int copyCount = 1;
@@ -69,11 +69,12 @@ final class SourceValidator implements SourceWalker.Visitor {
     }
     try {
       type.validateValue(value);
+      needsAnalysis |= type instanceof CompletionFieldType;
       if (type instanceof PercolatorFieldType) {
         if (PercolatorFieldType.isCheapToCompile(value)) {
           SavedQuery.validateQuery(schema, value);
         } else {
-          hasExpensiveQuery = true;
+          needsAnalysis = true;
         }
       }
       if (type instanceof VectorFieldType || type instanceof PercolatorFieldType) {
@@ -141,7 +142,7 @@ final class SourceValidator implements SourceWalker.Visitor {
   }
 
   boolean mayExceedAnalysisLimits() {
-    return hasExpensiveQuery || estimatedTermCount > TermBudget.MAX_TERM_COUNT;
+    return needsAnalysis || estimatedTermCount > TermBudget.MAX_TERM_COUNT;
   }
 
   long getCost() {

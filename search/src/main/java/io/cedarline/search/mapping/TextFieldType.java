@@ -8,6 +8,7 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableFieldType;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -34,24 +35,32 @@ public final class TextFieldType extends StringFieldType {
   private final int characterCost;
   private final IndexableFieldType luceneType;
 
-  TextFieldType(String name, JsonOptions parameters, IndexAnalyzers analyzers) {
-    super(name, parameters, false);
+  private final @Nullable String prefixFieldName;
+
+  TextFieldType(String name, JsonOptions parameters, IndexAnalyzers analyzers, Shingles shingles) {
+    super(name + shingles.getFieldSuffix(), parameters, false);
+    prefixFieldName =
+        getTypeName().equals(MappingParser.SEARCH_AS_YOU_TYPE)
+            ? name + Shingles.PREFIX_FIELD_SUFFIX
+            : null;
     String defaultSearchName = analyzers.isDefined("default_search") ? "default_search" : "default";
     String searchName =
         parameters.getString(
             "search_analyzer", parameters.getString("analyzer", defaultSearchName));
     String indexName = parameters.getString("analyzer", "default");
-    indexAnalyzer = analyzers.getAnalyzer(indexName);
+    indexAnalyzer = shingles.wrapIndexAnalyzer(analyzers.getAnalyzer(indexName));
     characterCost =
-        TermBudget.computeCharacterCost(length -> analyzers.boundAnalyzer(indexName, length));
-    searchAnalyzer = analyzers.getAnalyzer(searchName);
+        TermBudget.computeCharacterCost(
+            length -> shingles.boundTokens(analyzers.boundAnalyzer(indexName, length)));
+    searchAnalyzer = shingles.wrapSearchAnalyzer(analyzers.getAnalyzer(searchName));
     searchQuoteAnalyzer =
-        analyzers.getAnalyzer(parameters.getString("search_quote_analyzer", searchName));
+        shingles.wrapSearchAnalyzer(
+            analyzers.getAnalyzer(parameters.getString("search_quote_analyzer", searchName)));
     positionGap = parameters.getInt("position_increment_gap", DEFAULT_POSITION_GAP, 0, 1_000_000);
     luceneType =
         createLuceneType(
             parameters.getChoice("index_options", "positions", INDEX_OPTIONS),
-            parameters.getBoolean("norms", true),
+            parameters.getBoolean("norms", true) && !shingles.indexesPrefixes(),
             true);
   }
 
@@ -96,6 +105,15 @@ public final class TextFieldType extends StringFieldType {
   public void requireDocValues() {
     throw createError(
         "cannot sort or aggregate on text field [" + getName() + "]; use a keyword field");
+  }
+
+  /** Returns the indexed term that stands for all terms with {@code prefix}, if there is one. */
+  public @Nullable Term findPrefixTerm(String prefix) {
+    return prefixFieldName == null
+            || prefix.isEmpty()
+            || prefix.length() > Shingles.MAX_PREFIX_LENGTH
+        ? null
+        : new Term(prefixFieldName, prefix);
   }
 
   IndexableFieldType getLuceneType() {

@@ -163,6 +163,12 @@ public sealed interface QueryNode {
   /** Matches the saved queries in {@code field} that match any of {@code documents}. */
   record Percolate(String field, String name, List<ObjectNode> documents) implements QueryNode {}
 
+  /** The options of a {@code completion} suggestion, as hits. It is always the whole query. */
+  record Completion(JsonNode suggestion) implements QueryNode {}
+
+  /** Counts terms for a suggester, and matches nothing. It is always the whole query. */
+  record Spelling(JsonNode request) implements QueryNode {}
+
   record GeoDistance(String field, GeoPoint center, double meters, boolean ignoreUnmapped)
       implements QueryNode {}
 

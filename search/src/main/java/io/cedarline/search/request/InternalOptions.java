@@ -17,11 +17,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param collapseGroup restricts the query to one group
  * @param knn makes the query the filter of a search for nearest neighbors
+ * @param completion a {@code completion} suggestion that replaces the query
+ * @param spelling a {@code SpellingRequest} that replaces the query
  */
 public record InternalOptions(
     QueryNode.@Nullable CollapseGroup collapseGroup,
     CollectionOptions collection,
-    @Nullable KnnOptions knn) {
+    @Nullable KnnOptions knn,
+    @Nullable JsonNode completion,
+    @Nullable JsonNode spelling) {
   static final String KEY = "_internal";
   public static final InternalOptions NONE = new InternalOptions(null, CollectionOptions.DEFAULT);
 
@@ -30,11 +34,19 @@ public record InternalOptions(
 
   public InternalOptions(
       QueryNode.@Nullable CollapseGroup collapseGroup, CollectionOptions collection) {
-    this(collapseGroup, collection, null);
+    this(collapseGroup, collection, null, null, null);
   }
 
   public static InternalOptions ofKnn(KnnOptions knn) {
-    return new InternalOptions(null, CollectionOptions.DEFAULT, knn);
+    return new InternalOptions(null, CollectionOptions.DEFAULT, knn, null, null);
+  }
+
+  public static InternalOptions ofCompletion(JsonNode suggestion) {
+    return new InternalOptions(null, CollectionOptions.DEFAULT, null, suggestion, null);
+  }
+
+  public static InternalOptions ofSpelling(JsonNode request) {
+    return new InternalOptions(null, CollectionOptions.DEFAULT, null, null, request);
   }
 
   public static InternalOptions ofCollapseGroup(String field, JsonNode key) {
@@ -54,7 +66,9 @@ public record InternalOptions(
                 json.has("required_keys")
                     ? new HashSet<>(options.getStrings("required_keys"))
                     : null),
-            options.find("knn", KnnOptions::fromJson));
+            options.find("knn", KnnOptions::fromJson),
+            options.find("completion"),
+            options.find("spelling"));
     options.rejectUnreadKeys();
     return result;
   }
@@ -71,11 +85,23 @@ public record InternalOptions(
     if (knn != null) {
       json.set("knn", knn.toJson());
     }
+    if (completion != null) {
+      json.set("completion", completion);
+    }
+    if (spelling != null) {
+      json.set("spelling", spelling);
+    }
     return json.put(SECOND_LEVEL_KEY, true);
   }
 
   /** The query of a group's search is a {@code bool} with at most one {@code must} clause. */
   QueryNode restrictQuery(QueryNode query) {
+    if (spelling != null) {
+      return new QueryNode.Spelling(spelling);
+    }
+    if (completion != null) {
+      return new QueryNode.Completion(completion);
+    }
     if (knn != null) {
       return new QueryNode.LocalKnn(knn, query);
     }

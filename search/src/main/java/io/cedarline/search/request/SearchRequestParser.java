@@ -60,7 +60,9 @@ final class SearchRequestParser {
             json,
             nowMillis,
             query,
-            (internal.knn() == null ? body.path("query") : body.path(InternalOptions.KEY))
+            (internal.knn() == null && internal.completion() == null && internal.spelling() == null
+                    ? body.path("query")
+                    : body.path(InternalOptions.KEY))
                 .hashCode(),
             ClockUse.computePeriodMillis(body),
             postFilter,

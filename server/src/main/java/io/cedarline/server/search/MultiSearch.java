@@ -87,6 +87,7 @@ final class MultiSearch {
   private ResponseRenderer.Fields describeItem(SearchCall call, SearchResponse response) {
     return (json, memory) -> {
       SearchJson.writeSearchFields(json, call.request(), response, format, memory);
+      call.suggestions().writeField(json, format, memory);
       json.writeNumberField("status", 200);
     };
   }

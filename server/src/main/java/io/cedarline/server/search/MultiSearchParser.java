@@ -58,12 +58,13 @@ final class MultiSearchParser {
     }
     List<SearchCall> calls = new ArrayList<>();
     for (int i = firstLine; i < lines.size(); i += 2) {
-      SearchRequest search =
-          SearchRequest.parse(format.adaptBody(parseLine(lines, i + 1)), nowMillis);
+      ObjectNode body = format.adaptBody(parseLine(lines, i + 1));
+      Suggestions suggestions = Suggestions.extractFrom(body, nowMillis);
+      SearchRequest search = SearchRequest.parse(body, nowMillis);
       JsonOptions header =
           new JsonOptions(
               "header line " + (i + 1), parseLine(lines, i), ErrorType.ILLEGAL_ARGUMENT);
-      calls.add(createCall(request, header, search));
+      calls.add(createCall(request, header, search, suggestions));
       header.rejectUnreadKeys();
     }
     return calls;
@@ -78,7 +79,7 @@ final class MultiSearchParser {
   }
 
   private static SearchCall createCall(
-      RestRequest request, JsonOptions header, SearchRequest search) {
+      RestRequest request, JsonOptions header, SearchRequest search, Suggestions suggestions) {
     IndexSelection defaults = IndexSelection.parse(request);
     List<String> names = header.getList("index", JsonNode::asText);
     List<String> expansion = header.getStrings("expand_wildcards");
@@ -98,6 +99,9 @@ final class MultiSearchParser {
       }
     }
     return new SearchCall(
-        indices, search, SearchParameters.parseOptions(request, new QueryParameters(parameters)));
+        indices,
+        search,
+        suggestions,
+        SearchParameters.parseOptions(request, new QueryParameters(parameters)));
   }
 }

@@ -7,7 +7,8 @@ import io.cedarline.search.request.SearchRequest;
 import io.cedarline.server.index.IndexSelection;
 
 /** One parsed search: where, what and how. */
-record SearchCall(IndexSelection indices, SearchRequest request, SearchOptions options) {
+record SearchCall(
+    IndexSelection indices, SearchRequest request, Suggestions suggestions, SearchOptions options) {
   SearchCall {
     if (request.pointInTime() != null
         && (!indices.expression().equals("_all") || options.preference() != null)) {

@@ -71,7 +71,9 @@ final class SearchJson {
     writeScore(json, response.maxScore());
     json.writeArrayFieldStart("hits");
     for (SearchResponse.FetchedHit hit : response.hits()) {
-      writeHit(json, request, hit, format, memory);
+      json.writeStartObject();
+      writeHitFields(json, request, hit, format, memory);
+      json.writeEndObject();
     }
     json.writeEndArray();
     json.writeEndObject();
@@ -125,7 +127,7 @@ final class SearchJson {
     }
   }
 
-  private static void writeHit(
+  static void writeHitFields(
       JsonGenerator json,
       SearchRequest request,
       SearchResponse.FetchedHit fetched,
@@ -133,7 +135,6 @@ final class SearchJson {
       MemoryAccount memory)
       throws IOException {
     Document document = fetched.document();
-    json.writeStartObject();
     json.writeFieldName(INDEX);
     json.writeString(fetched.indexName());
     HitDetails details = request.details();
@@ -166,7 +167,6 @@ final class SearchJson {
     if (!request.isSortedByRelevance()) {
       writeSortValues(json, fetched.hit().sortValues());
     }
-    json.writeEndObject();
   }
 
   private static @Nullable ObjectNode createCollapseFields(

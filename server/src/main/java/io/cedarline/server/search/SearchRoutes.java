@@ -4,6 +4,8 @@ import static io.cedarline.http.Method.GET;
 import static io.cedarline.http.Method.POST;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.security.Role;
@@ -22,9 +24,18 @@ import io.cedarline.server.index.IndexSelection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** {@code _search}, {@code _count} and {@code _msearch}. */
 public final class SearchRoutes {
+  private record SearchThreadExecutor(SearchService searches, SearchRequest request)
+      implements Suggester.StepExecutor {
+    @Override
+    public <T> CompletableFuture<T> submitStep(Supplier<T> step) {
+      return searches.finishSearch(request, step);
+    }
+  }
+
   private final SearchService searches;
   private final Clock clock;
   private final ScrollRoutes scrolls;
@@ -80,14 +91,19 @@ public final class SearchRoutes {
     ObjectNode body = SearchParameters.parseBody(request);
     boolean isRewritten =
         !request.hasBody()
+            || body.has("suggest")
             || format.totalAsNumber()
             || request.getParameters().values().keySet().stream()
                 .anyMatch(SearchParameters.BODY_OVERRIDES::contains);
+    Suggestions suggestions = Suggestions.extractFrom(body, clock.getEpochMillis());
     SearchRequest search =
         isRewritten
             ? SearchRequest.parse(format.adaptBody(body), clock.getEpochMillis())
             : SearchRequest.parse(body, request.getBody(), clock.getEpochMillis());
     if (request.getParameters().contains("scroll")) {
+      if (!suggestions.isEmpty()) {
+        throw new CedarlineException(ErrorType.VALIDATION, "[scroll] does not support [suggest]");
+      }
       return scrolls.startScroll(request, search);
     }
     return execute(
@@ -95,10 +111,14 @@ public final class SearchRoutes {
         new SearchCall(
             IndexSelection.parse(request),
             search,
+            suggestions,
             SearchParameters.parseOptions(request, request.getParameters())),
         request.openReadReservation(),
         response ->
-            (json, memory) -> SearchJson.writeSearchFields(json, search, response, format, memory));
+            (json, memory) -> {
+              SearchJson.writeSearchFields(json, search, response, format, memory);
+              suggestions.writeField(json, format, memory);
+            });
   }
 
   private CompletableFuture<RestResponse> handleCount(RestRequest request) {
@@ -114,6 +134,7 @@ public final class SearchRoutes {
         new SearchCall(
             IndexSelection.parse(request),
             SearchRequest.parse(body, clock.getEpochMillis()),
+            new Suggestions(),
             SearchParameters.parseOptions(request, request.getParameters())),
         request.openReadReservation(),
         response -> (json, _) -> SearchJson.writeCount(json, response));
@@ -149,11 +170,17 @@ public final class SearchRoutes {
             search ->
                 searches.search(call.indices().createOpenLookup(), search, call.options(), memory));
     CompletableFuture<SearchResponse> result =
-        RankingRounds.runSearch(
-            call.request(),
-            searches.getFeatureLevel(),
-            memory,
-            search -> CollapseExpansion.search(search, responses, rounds::runSearch));
+        call.suggestions()
+            .runWithSearch(
+                call.request(),
+                searches.getFeatureLevel(),
+                new SearchThreadExecutor(searches, call.request()),
+                outer ->
+                    RankingRounds.runSearch(
+                        outer,
+                        searches.getFeatureLevel(),
+                        memory,
+                        search -> CollapseExpansion.search(search, responses, rounds::runSearch)));
     if (call.request().aggregations() != null) {
       return result.thenCompose(
           response -> searches.finishSearch(call.request(), () -> renderer.apply(response)));
