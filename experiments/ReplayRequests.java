@@ -8,6 +8,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.MemoryPool;
 import io.cedarline.common.runtime.NodeCounters;
+import io.cedarline.search.aggregation.ResponseStyle;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.execution.QueryResult;
 import io.cedarline.search.execution.SearchExecutor;
@@ -105,7 +106,11 @@ void replayFile(Path file, int requestCount, SearchExecutor executor, List<Searc
       micros[i] = (threads.getCurrentThreadCpuTime() - startNanos) / 1000;
       long countLimit = result.aggregations() == null ? request.totalHitsLimit() : Long.MAX_VALUE;
       checksum = Objects.hash(checksum, Math.min(result.matchCount(), countLimit));
-      checksum = Objects.hash(checksum, Arrays.hashCode(result.aggregations()));
+      if (result.aggregations() != null) {
+        List<byte[]> partials = List.of(result.aggregations());
+        ResponseStyle style = new ResponseStyle(false, false);
+        checksum = Objects.hash(checksum, request.aggregations().render(partials, style, memory));
+      }
       for (Hit hit : result.hits()) {
         checksum = Objects.hash(checksum, hit.id(), hit.score(), hit.sortValues());
       }

@@ -149,9 +149,26 @@ final class BestCandidates {
     if (groups != null) {
       candidates.removeIf(candidate -> candidate.isReplaced);
     }
-    candidates.sort(order);
+    candidates.sort(order::compareNumbers);
+    if (candidates.size() >= capacity) {
+      sortTies(capacity - 1);
+    }
     unsortedCount = 0;
     truncateCandidates();
+  }
+
+  /** Only ties at the cut need strings now. Most other candidates are evicted before the end. */
+  private void sortTies(int index) {
+    Candidate tied = candidates.get(index);
+    int start = index;
+    int end = index + 1;
+    while (start > 0 && order.compareNumbers(candidates.get(start - 1), tied) == 0) {
+      start--;
+    }
+    while (end < candidates.size() && order.compareNumbers(candidates.get(end), tied) == 0) {
+      end++;
+    }
+    candidates.subList(start, end).sort(order);
   }
 
   private void truncateCandidates() {
@@ -171,6 +188,7 @@ final class BestCandidates {
     if (unsortedCount > 0) {
       sortCandidates();
     }
+    candidates.sort(order);
     return order.createHits(candidates);
   }
 }

@@ -102,6 +102,16 @@ final class CandidateOrder implements Comparator<Candidate> {
     return getId(first).compareTo(getId(second));
   }
 
+  /** Compares by the keys before the first string, so it reads no term or id. */
+  int compareNumbers(Candidate first, Candidate second) {
+    for (int i = 0; i < termKeys.length && termKeys[i] == null; i++) {
+      if (first.keys[i] != second.keys[i]) {
+        return Long.compare(first.keys[i], second.keys[i]);
+      }
+    }
+    return 0;
+  }
+
   /** Returns the first key of {@code candidate} on the scale of {@code segment}. */
   long translateFirstKey(Candidate candidate, Segment segment) {
     TermKey key = termKeys[0];

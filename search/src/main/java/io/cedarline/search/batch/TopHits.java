@@ -122,10 +122,39 @@ final class TopHits implements Scanner.Consumer {
     }
   }
 
-  private void offerDocuments(Segment segment, int count) {
-    for (int key = 1; key < keys.size(); key++) {
+  /** Returns how many documents remain after those that lose by their second key. */
+  private int readLaterKeys(Segment segment, int length) {
+    Candidate bottom = best.findBottom();
+    int count = length;
+    for (int key = 1; key < keys.size() && count > 0; key++) {
       keys.get(key).readKeys(segment, runDocuments, runScores, count, runKeys[key]);
+      if (key == 1
+          && bottom != null
+          && hasNumericFirstKey
+          && keys.get(1) instanceof SortKeys.NumericKey) {
+        count = removeLosingTies(bottom.keys[0], bottom.keys[1], count);
+      }
     }
+    return count;
+  }
+
+  private int removeLosingTies(long tiedKey, long maxSecondKey, int length) {
+    long[] firstKeys = runKeys[0];
+    long[] secondKeys = runKeys[1];
+    int count = 0;
+    for (int i = 0; i < length; i++) {
+      if (secondKeys[i] <= maxSecondKey || firstKeys[i] < tiedKey) {
+        runDocuments[count] = runDocuments[i];
+        runScores[count] = runScores[i];
+        firstKeys[count] = firstKeys[i];
+        secondKeys[count++] = secondKeys[i];
+      }
+    }
+    return count;
+  }
+
+  private void offerDocuments(Segment segment, int length) {
+    int count = readLaterKeys(segment, length);
     for (int i = 0; i < count; i++) {
       for (int key = 0; key < runKeys.length; key++) {
         documentKeys[key] = runKeys[key][i];

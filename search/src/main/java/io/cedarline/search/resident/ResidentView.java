@@ -30,6 +30,8 @@ public final class ResidentView implements AutoCloseable {
   /** The most that building any structure allocates for one document of a set. */
   private static final int MAX_LOAD_BYTES_PER_DOCUMENT = 20;
 
+  private static final int MAX_SPARE_BYTES = 16 << 10;
+
   private final ResidentCache cache;
   private final UUID indexUuid;
   private final boolean isPreloading;
@@ -38,6 +40,7 @@ public final class ResidentView implements AutoCloseable {
   private final SegmentGroup group;
   private final List<ColumnKey> countedColumns = new ArrayList<>();
   private long reservedBytes;
+  private long usedBytes;
   private boolean isDegraded;
 
   private record FrequencyTiersKey(Term term) implements OptionalKey<FrequencyTiers> {
@@ -212,8 +215,7 @@ public final class ResidentView implements AutoCloseable {
             seeker.readTerm(
                 segment,
                 term -> {
-                  TextColumn column =
-                      (TextColumn) getColumns(Kind.TEXT, key.term().field())[segment.index()];
+                  TextColumn column = seeker.getTextColumn(segment);
                   return loadWithin(
                       term.getDocumentFrequency(),
                       segment,
@@ -302,10 +304,22 @@ public final class ResidentView implements AutoCloseable {
 
   private <V extends Accountable> @Nullable V reserve(@Nullable V value) {
     if (value != null) {
-      loadBudget.reserve(value.ramBytesUsed());
-      reservedBytes += value.ramBytesUsed();
+      ensureReserved(value.ramBytesUsed());
+      usedBytes += value.ramBytesUsed();
     }
     return value;
+  }
+
+  /**
+   * All search threads share the budget's counter, so thousands of small loads reserve in steps.
+   */
+  private void ensureReserved(long byteCount) {
+    long missingBytes = usedBytes + byteCount - reservedBytes;
+    if (missingBytes > 0) {
+      long stepBytes = missingBytes + Math.min(usedBytes / 8, MAX_SPARE_BYTES);
+      loadBudget.reserve(stepBytes);
+      reservedBytes += stepBytes;
+    }
   }
 
   /** Looks one term up in segments. */
@@ -313,9 +327,17 @@ public final class ResidentView implements AutoCloseable {
     private final Term term;
     private long hash;
     private Object @Nullable [] lookups;
+    private Object @Nullable [] textColumns;
 
     TermSeeker(Term term) {
       this.term = term;
+    }
+
+    TextColumn getTextColumn(Segment segment) throws IOException {
+      if (textColumns == null) {
+        textColumns = getColumns(Kind.TEXT, term.field());
+      }
+      return (TextColumn) textColumns[segment.index()];
     }
 
     /** Returns null if the segment lacks the term. */
@@ -344,6 +366,10 @@ public final class ResidentView implements AutoCloseable {
   private <V extends Accountable> @Nullable V loadWithin(
       int documentCount, Segment segment, SegmentLoader<V> loader) throws IOException {
     long temporaryBytes = (long) MAX_LOAD_BYTES_PER_DOCUMENT * documentCount;
+    if (temporaryBytes <= MAX_SPARE_BYTES) {
+      ensureReserved(temporaryBytes);
+      return loader.load(segment);
+    }
     loadBudget.reserve(temporaryBytes);
     try {
       return loader.load(segment);

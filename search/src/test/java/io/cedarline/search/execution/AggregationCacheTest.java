@@ -1,6 +1,7 @@
 package io.cedarline.search.execution;
 
 import static io.cedarline.common.runtime.NodeCounter.SEARCH_AGGREGATION_CACHE_HITS;
+import static io.cedarline.common.runtime.NodeCounter.SEARCH_AGGREGATION_CACHE_MISSES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -153,6 +154,31 @@ class AggregationCacheTest {
         assertThat(compareOnAllDocuments(shards, shards.getTargets(), PRICE_STATISTICS))
             .isEqualTo(i > 0);
         compareOnAllDocuments(shards, older, PRICE_STATISTICS);
+      }
+      readers.forEach(SearchReader::release);
+    }
+  }
+
+  @Test
+  void pointInTimeKeepsItsDocumentsAndLeavesCurrentSummariesValid() {
+    try (TestShards shards = createShards("{}")) {
+      List<SearchReader> readers =
+          List.of(shards.getIndex(0).refresh(), shards.getIndex(1).refresh());
+      List<SearchTarget> older =
+          readers.stream().map(reader -> new SearchTarget(reader.getLuceneReader(), null)).toList();
+      String body =
+          "{'pit':{'id':'a'},'query':{'term':{'sold':false}},'sort':'price','aggs':{'a':%s}}"
+              .formatted(PRICE_STATISTICS);
+      for (int i = 0; i < DOCUMENT_COUNT / 8; i++) {
+        shards.upsert("d" + i, createSource());
+      }
+      shards.refresh();
+      for (int i = 0; i < 4; i++) {
+        assertThat(compareOnAllDocuments(shards, shards.getTargets(), PRICE_STATISTICS))
+            .isEqualTo(i > 0);
+        long missCount = shards.getCount(SEARCH_AGGREGATION_CACHE_MISSES);
+        ExhaustiveComparisonTest.compare(shards, older, TestSchemas.parseJson(body));
+        assertThat(shards.getCount(SEARCH_AGGREGATION_CACHE_MISSES)).isEqualTo(missCount);
       }
       readers.forEach(SearchReader::release);
     }
