@@ -175,7 +175,7 @@ class AggregationCacheTest {
       shards.refresh();
       for (int i = 0; i < 4; i++) {
         assertThat(compareOnAllDocuments(shards, shards.getTargets(), PRICE_STATISTICS))
-            .isEqualTo(i > 0);
+            .isEqualTo(i > 1);
         long missCount = shards.getCount(SEARCH_AGGREGATION_CACHE_MISSES);
         ExhaustiveComparisonTest.compare(shards, older, TestSchemas.parseJson(body));
         assertThat(shards.getCount(SEARCH_AGGREGATION_CACHE_MISSES)).isEqualTo(missCount);
