@@ -1,5 +1,8 @@
 package io.cedarline.search.index;
 
+import org.apache.lucene.store.ByteBuffersIndexInput;
+import org.apache.lucene.store.ByteBuffersDataInput;
+import java.util.List;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,7 +23,8 @@ import org.apache.lucene.util.IOUtils;
  * and keeps on the heap. Lucene's own checksum covers only a whole file. Thread-safe.
  */
 final class VerifyingDirectory extends FilterDirectory {
-  private static final int BLOCK_SIZE = 512;
+  private static final String NORMS_SUFFIX = ".nvd";
+  private static final long MAX_COPY_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 256);
 
   private enum UnverifiedHint implements IOContext.FileOpenHint {
     INSTANCE
@@ -51,97 +55,35 @@ final class VerifyingDirectory extends FilterDirectory {
         || context.hints().contains(UnverifiedHint.INSTANCE)) {
       return input;
     }
+    if (isReadPerPosting(name, context) && input.length() <= MAX_COPY_BYTES) {
+      return copyToHeap(input);
+    }
     try {
-      int[] checksums = new int[Math.toIntExact(Math.ceilDiv(input.length(), BLOCK_SIZE))];
-      byte[] block = new byte[BLOCK_SIZE];
-      for (int i = 0; i < checksums.length; i++) {
-        checksums[i] = readBlock(input, i, block);
-      }
-      CodecUtil.checksumEntireFile(input);
-      return new VerifyingInput(input.toString(), input, checksums, 0, input.length());
+      return VerifyingInput.open(input);
     } catch (IOException | RuntimeException | InternalError e) {
       IOUtils.closeWhileHandlingException(input);
       throw e;
     }
   }
 
-  /** Copies a block into {@code block}, and returns the checksum of the copy. */
-  private static int readBlock(IndexInput input, int blockIndex, byte[] block) throws IOException {
-    long offset = (long) blockIndex * BLOCK_SIZE;
-    int length = (int) Math.min(BLOCK_SIZE, input.length() - offset);
-    input.seek(offset);
-    input.readBytes(block, 0, length);
-    CRC32C checksum = new CRC32C();
-    checksum.update(block, 0, length);
-    return (int) checksum.getValue();
+  /**
+   * A flush or merge reads the norm of every posting that it writes, at random, and would verify a
+   * block for each.
+   */
+  private static boolean isReadPerPosting(String name, IOContext context) {
+    return context.context() != IOContext.Context.DEFAULT && name.endsWith(NORMS_SUFFIX);
   }
 
-  private static final class VerifyingInput extends BufferedIndexInput {
-    private final int[] checksums;
-    private final long fileOffset;
-    private final long length;
-    private IndexInput input;
-    private byte[] block = new byte[BLOCK_SIZE];
-
-    VerifyingInput(
-        String description, IndexInput input, int[] checksums, long fileOffset, long length) {
-      super(description, BLOCK_SIZE);
-      this.fileOffset = fileOffset;
-      this.length = length;
-      this.input = input;
-      this.checksums = checksums;
-    }
-
-    @Override
-    protected void readInternal(ByteBuffer target) throws IOException {
-      long offset = fileOffset + getFilePointer();
-      if (getFilePointer() + target.remaining() > length) {
-        throw new EOFException("read past the end of " + this);
-      }
-      while (target.hasRemaining()) {
-        int blockIndex = (int) (offset / BLOCK_SIZE);
-        if (readBlock(input, blockIndex, block) != checksums[blockIndex]) {
-          // The next read must not use the incomplete buffer.
-          target.limit(0);
-          throw new CorruptIndexException("block " + blockIndex + " has changed", this);
-        }
-        int start = (int) (offset % BLOCK_SIZE);
-        int byteCount = Math.min(BLOCK_SIZE - start, target.remaining());
-        target.put(block, start, byteCount);
-        offset += byteCount;
-      }
-    }
-
-    @Override
-    protected void seekInternal(long offset) {}
-
-    @Override
-    public long length() {
-      return length;
-    }
-
-    @Override
-    public IndexInput slice(String description, long offset, long sliceLength) {
-      Objects.checkFromIndexSize(offset, sliceLength, length);
-      return new VerifyingInput(
-          getFullSliceDescription(description),
-          input.clone(),
-          checksums,
-          fileOffset + offset,
-          sliceLength);
-    }
-
-    @Override
-    public VerifyingInput clone() {
-      VerifyingInput clone = (VerifyingInput) super.clone();
-      clone.input = input.clone();
-      clone.block = new byte[BLOCK_SIZE];
-      return clone;
-    }
-
-    @Override
-    public void close() throws IOException {
-      input.close();
+  /** Closes {@code input}, and returns a verified copy. */
+  private static IndexInput copyToHeap(IndexInput input) throws IOException {
+    try (input) {
+      byte[] bytes = new byte[(int) input.length()];
+      input.readBytes(bytes, 0, bytes.length);
+      IndexInput copy =
+          new ByteBuffersIndexInput(
+              new ByteBuffersDataInput(List.of(ByteBuffer.wrap(bytes))), input.toString());
+      CodecUtil.checksumEntireFile(copy);
+      return copy;
     }
   }
 }
