@@ -8,6 +8,11 @@ public interface Clock {
   /** Returns wall-clock time, which may jump in either direction. */
   long getEpochMillis();
 
+  /** Like {@link #getEpochMillis}, with the precision that the clock has. */
+  default long getEpochNanos() {
+    return getEpochMillis() * 1_000_000;
+  }
+
   /** Returns the CPU time that {@code thread} has used. Virtual time has none. */
   default long getThreadCpuNanos(Thread thread) {
     return 0;

@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,12 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
         @Override
         public long getEpochMillis() {
           return System.currentTimeMillis();
+        }
+
+        @Override
+        public long getEpochNanos() {
+          Instant now = Instant.now();
+          return now.getEpochSecond() * 1_000_000_000 + now.getNano();
         }
 
         @Override

@@ -1,16 +1,11 @@
 package io.cedarline.search.index;
 
-import org.apache.lucene.store.ByteBuffersIndexInput;
-import org.apache.lucene.store.ByteBuffersDataInput;
-import java.util.List;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Objects;
-import java.util.zip.CRC32C;
+import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;
-import org.apache.lucene.index.CorruptIndexException;
-import org.apache.lucene.store.BufferedIndexInput;
+import org.apache.lucene.store.ByteBuffersDataInput;
+import org.apache.lucene.store.ByteBuffersIndexInput;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FilterDirectory;
 import org.apache.lucene.store.IOContext;
@@ -24,7 +19,8 @@ import org.apache.lucene.util.IOUtils;
  */
 final class VerifyingDirectory extends FilterDirectory {
   private static final String NORMS_SUFFIX = ".nvd";
-  private static final long MAX_COPY_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 256);
+  private static final long MAX_COPY_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 256);
 
   private enum UnverifiedHint implements IOContext.FileOpenHint {
     INSTANCE

@@ -35,7 +35,12 @@ final class VerifyingInput extends IndexInput implements RandomAccessInput {
   private byte[] block = NO_BLOCK;
 
   private VerifyingInput(
-      String description, IndexInput file, int[] checksums, long start, long end, boolean ownsFile) {
+      String description,
+      IndexInput file,
+      int[] checksums,
+      long start,
+      long end,
+      boolean ownsFile) {
     super(description);
     this.file = file;
     this.checksums = checksums;
@@ -118,13 +123,15 @@ final class VerifyingInput extends IndexInput implements RandomAccessInput {
         loadBlock();
       }
       int byteCount = (int) Math.min(length - copiedCount, blockEnd - position);
-      System.arraycopy(block, consumeBytes(byteCount), target, targetIndex + copiedCount, byteCount);
+      System.arraycopy(
+          block, consumeBytes(byteCount), target, targetIndex + copiedCount, byteCount);
       copiedCount += byteCount;
     }
   }
 
   @Override
-  public void readBytes(long offset, byte[] target, int targetIndex, int length) throws IOException {
+  public void readBytes(long offset, byte[] target, int targetIndex, int length)
+      throws IOException {
     seek(offset);
     readBytes(target, targetIndex, length);
   }
@@ -192,7 +199,8 @@ final class VerifyingInput extends IndexInput implements RandomAccessInput {
   @Override
   public VerifyingInput slice(String description, long offset, long length) {
     Objects.checkFromIndexSize(offset, length, length());
-    return new VerifyingInput(toString(), file, checksums, start + offset, start + offset + length, false);
+    return new VerifyingInput(
+        toString(), file, checksums, start + offset, start + offset + length, false);
   }
 
   @Override

@@ -65,7 +65,8 @@ class VerifyingDirectoryTest {
         assertThat(rest).isEqualTo(Arrays.copyOfRange(content, start + 7, start + length));
         assertThatThrownBy(clone::readByte).isInstanceOf(EOFException.class);
         assertThat(slice.readLong()).isEqualTo(expected.getLong(start + 7));
-        assertThat(slice.randomAccessSlice(2, 12).readLong(3)).isEqualTo(expected.getLong(start + 5));
+        assertThat(slice.randomAccessSlice(2, 12).readLong(3))
+            .isEqualTo(expected.getLong(start + 5));
       }
     }
   }

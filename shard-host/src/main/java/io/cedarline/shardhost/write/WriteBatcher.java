@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The interval between batches is proportional to the commit latency, so fast hardware keeps a low
  * latency. {@link ThroughputProbe} suspends batching while it slows the clients down.
  *
+ * <p>Batches start at multiples of the interval on the wall clock, so those of different shards and
+ * nodes share wake-ups and fsyncs too. A wrong clock costs only that gain.
+ *
  * <p>Thread-safe: {@code this} guards the state, and no write starts or completes under the lock.
  */
 public final class WriteBatcher {
@@ -26,7 +29,8 @@ public final class WriteBatcher {
   /** A batch of this many mutations starts at once, because its fixed costs are already small. */
   static final int FULL_BATCH_MUTATION_COUNT = 16;
 
-  private static final int COMMIT_LATENCIES_PER_INTERVAL = 3;
+  private static final long MIN_INTERVAL_NANOS = MAX_INTERVAL_NANOS / 16;
+  private static final int MIN_COMMIT_LATENCIES_PER_INTERVAL = 2;
 
   /** Batching continues for this long after the last two writes that overlapped. */
   private static final long BATCHING_DURATION_NANOS = Duration.ofMillis(100).toNanos();
@@ -102,11 +106,19 @@ public final class WriteBatcher {
     if (!batch.isEmpty()
         && clock.getNanoTime() - batchingEndNanos < 0
         && probe.allowsBatching(clock.getEpochMillis())) {
-      long intervalNanos =
-          Math.min(MAX_INTERVAL_NANOS, COMMIT_LATENCIES_PER_INTERVAL * commitLatencyNanos);
-      timer = loop.schedule(Duration.ofNanos(intervalNanos), this::startBatch);
+      timer = loop.schedule(computeBatchDelay(), this::startBatch);
     }
     return batch;
+  }
+
+  /** Each interval divides the longer ones, so shards with different intervals coincide too. */
+  private Duration computeBatchDelay() {
+    long intervalNanos = MIN_INTERVAL_NANOS;
+    while (intervalNanos
+        < Math.min(MAX_INTERVAL_NANOS, MIN_COMMIT_LATENCIES_PER_INTERVAL * commitLatencyNanos)) {
+      intervalNanos *= 2;
+    }
+    return Duration.ofNanos(intervalNanos - Math.floorMod(clock.getEpochNanos(), intervalNanos));
   }
 
   private <T> void startWrite(WaitingWrite<T> write, boolean isFirstOfBatch) {

@@ -126,6 +126,21 @@ class WriteBatcherTest {
   }
 
   @Test
+  void delayedWritesStartAtMultiplesOfTheIntervalOnTheWallClock() {
+    runOpenLoop(SLOW_COMMIT);
+    startedWrites.clear();
+    runOpenLoop(SLOW_COMMIT);
+
+    long epochOffsetNanos = runtime.getClock().getEpochNanos() - scheduler.getNanoTime();
+    long resolutionNanos = Duration.ofMillis(1).toNanos();
+    assertThat(startedWrites)
+        .filteredOn(write -> write.getDelayNanos() > TOLERANCE_NANOS)
+        .hasSizeGreaterThan(500)
+        .extracting(write -> write.startNanos + epochOffsetNanos + resolutionNanos)
+        .allMatch(nanos -> nanos % WriteBatcher.MAX_INTERVAL_NANOS < 3 * resolutionNanos);
+  }
+
+  @Test
   void fullBatchStartsAtOnce() {
     runOpenLoop(SLOW_COMMIT);
     scheduler.awaitResult(submitWrite(WriteBatcher.FULL_BATCH_MUTATION_COUNT, SLOW_COMMIT));
