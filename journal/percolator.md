@@ -45,3 +45,19 @@ Both bugs lost matches, and the comparison with OpenSearch found both. A saved q
 - Hits score 1. OpenSearch's scores would need every query's JSON in the index.
 - The first search of a segment builds its filter, in one pass over its terms. The filters are outside the memory budgets.
 - Prefixes, fuzzy words and `nested` clauses add nothing to a key.
+
+## Against OpenSearch
+
+The same script, on commit e0a0d717. Server and driver shared four cores of a busy machine, partly with a build. Each cell is three successive rounds of one run, after one for warm-up,
+in listings per CPU second. The engines ran one after the other, and not alternately. Every answer was checked.
+
+| Saved searches | Matches for each listing | Cedarline, batches of 100 | OpenSearch 3.5, single listings |
+|---|---|---|---|
+| 100,000 | 0.5 | 6,185; 6,475; 7,302 | 36; 37; 38 |
+| 1 million | 5 | 2,141; 2,448; 2,499 | 5.3; 5.5; 5.4 |
+| 5 million | 25 | 607; 545; 894 | Not run |
+
+- On 100,000, Cedarline had 596, 1,494 and 1,622 with single listings, and OpenSearch 52, 58 and 54 with batches of 20.
+- Every generated search filters on `status: active`. That probably costs OpenSearch much, because it counts the matching terms of each query. A set without a shared term was not tried.
+- Saving is slower: a million searches took 163 CPU seconds, against 68.
+- The peer's percolator misses matches of `match_phrase_prefix` and of `terms` on an `ip` field. The comparison therefore also checks each saved query against an ordinary search of the peer.
