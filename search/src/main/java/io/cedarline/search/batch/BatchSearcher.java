@@ -109,7 +109,7 @@ public final class BatchSearcher {
       AndFilter filter = getConjunction(query);
       GroupReader groups = collapseField == null ? null : GroupReader.create(collapseField, view);
       BestCandidates best =
-          new BestCandidates(new CandidateOrder(keys, view.getSegments()), hitCount, after, groups);
+          new BestCandidates(new CandidateOrder(keys, view), hitCount, after, groups);
       TopHits hits = new TopHits(best, plan == null ? null : plan.scorer());
       MatchRecorder matches =
           countLimit >= hitCount ? recordMatches(filter, plan, countLimit) : null;

@@ -1,5 +1,8 @@
 package io.cedarline.search.batch;
 
+import io.cedarline.search.resident.ResidentView;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.IdColumn;
 import io.cedarline.search.resident.IdReader;
 import io.cedarline.search.resident.Segment;
 import java.io.IOException;
@@ -17,14 +20,16 @@ final class CandidateOrder implements Comparator<Candidate> {
 
   private final List<SortKeys.Key> keys;
   private final List<Segment> segments;
+  private final PerSegment<IdColumn> idColumns;
   private final @Nullable IdReader[] idReaders;
 
   /** Null at the index of a numeric key. */
   private final @Nullable TermKey[] termKeys;
 
-  CandidateOrder(List<SortKeys.Key> keys, List<Segment> segments) {
+  CandidateOrder(List<SortKeys.Key> keys, ResidentView view) throws IOException {
     this.keys = keys;
-    this.segments = segments;
+    segments = view.getSegments();
+    idColumns = view.getIds();
     idReaders = new IdReader[segments.size()];
     termKeys = new TermKey[keys.size()];
     for (int i = 0; i < termKeys.length; i++) {
@@ -149,6 +154,11 @@ final class CandidateOrder implements Comparator<Candidate> {
   }
 
   private BytesRef readId(int segmentIndex, int doc) {
+    IdColumn column = idColumns.get(segments.get(segmentIndex));
+    BytesRef id = column == null ? null : column.findId(doc);
+    if (id != null) {
+      return id;
+    }
     try {
       IdReader reader = idReaders[segmentIndex];
       if (reader == null) {

@@ -56,7 +56,7 @@ record Disjunction(List<Branch> branches, AndFilter remainder) {
       case AndFilter conjunction ->
           allowAnyOrder(conjunction.getRequired()) && allowAnyOrder(conjunction.getExcluded());
       case OrFilter union -> allowAnyOrder(union.filters());
-      case SetFilter _, ColumnFilter _, PhraseFilter _ -> true;
+      case SetFilter _, LazyTermsFilter _, ColumnFilter _, PhraseFilter _ -> true;
       case NestedFilter _, ScorerFilter _ -> false;
     };
   }

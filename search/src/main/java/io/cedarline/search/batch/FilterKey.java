@@ -15,6 +15,7 @@ public record FilterKey(Object description, long sizeBytes) {
     return switch (filter) {
       case SetFilter set -> describeSet(set.getKey());
       case ColumnFilter column -> describeSet(new SetKey.QueryMatches(column.getQuery()));
+      case LazyTermsFilter lazy -> describeSet(new SetKey.QueryMatches(lazy.query));
       case OrFilter or -> combineKeys(List.of("or", or.minimumCount()), or.filters());
       case AndFilter and ->
           combineKeys(

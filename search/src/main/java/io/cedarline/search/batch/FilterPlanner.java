@@ -62,7 +62,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns rewritten Lucene queries into filters, and loads the data that those read. */
 final class FilterPlanner {
   /** A longer list of terms becomes one set, which is cached under the whole list. */
-  private static final int MAX_SEPARATE_TERMS = 32;
+  static final int MAX_SEPARATE_TERMS = 32;
 
   /** Lucene skips most terms of a longer list in small segments, instead of looking each up. */
   private static final int MAX_HASHED_TERMS = 2048;
@@ -94,6 +94,7 @@ final class FilterPlanner {
   private final PhrasePlanner phrases;
   private final LuceneClausePlanner luceneClauses;
   private final IdentityHashMap<Query, Filter> plans = new IdentityHashMap<>();
+  private final IdentityHashMap<Query, Filter> exclusions = new IdentityHashMap<>(2);
   private @Nullable SetFilter allDocuments;
 
   /** A term that was loaded with its frequencies. */
@@ -283,6 +284,19 @@ final class FilterPlanner {
     return CommonFilters.combineFilters(filters, view);
   }
 
+  /** Returns the filters of the {@code MUST_NOT} clauses, which never supply candidates. */
+  List<Filter> planExcludedClauses(BooleanQuery query) throws IOException {
+    List<Filter> filters = new ArrayList<>();
+    for (Query clause : query.getClauses(BooleanClause.Occur.MUST_NOT)) {
+      if (!exclusions.containsKey(clause)) {
+        Filter lazy = LazyTermsFilter.tryCreate(clause, view, () -> plan(clause));
+        exclusions.put(clause, lazy == null ? plan(clause) : lazy);
+      }
+      filters.add(exclusions.get(clause));
+    }
+    return filters;
+  }
+
   /** The first segment stands for all, because the answer affects only speed. */
   private boolean isSingleValued(String field) throws IOException {
     return DocValues.unwrapSingleton(
@@ -298,15 +312,13 @@ final class FilterPlanner {
 
   private Filter planBoolean(BooleanQuery query) throws IOException {
     List<Filter> required = new ArrayList<>();
-    List<Filter> excluded = new ArrayList<>();
+    List<Filter> excluded = planExcludedClauses(query);
     List<Filter> optional = new ArrayList<>();
     int minimumCount = getMinimumOptionalCount(query);
     for (BooleanClause clause : query) {
       if (clause.occur() == BooleanClause.Occur.MUST) {
         required.add(TermUnions.planRequired(clause.query(), query, this, view));
-      } else if (clause.isProhibited()) {
-        excluded.add(plan(clause.query()));
-      } else if (!clause.isRequired() && minimumCount > 0) {
+      } else if (clause.occur() == BooleanClause.Occur.SHOULD && minimumCount > 0) {
         optional.add(plan(clause.query()));
       }
     }

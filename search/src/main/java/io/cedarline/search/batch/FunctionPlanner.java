@@ -1,5 +1,6 @@
 package io.cedarline.search.batch;
 
+import io.cedarline.search.compile.QueryRewriter;
 import io.cedarline.search.compile.BoostingQuery;
 import io.cedarline.search.compile.FeatureQuery;
 import io.cedarline.search.compile.FieldFunction;
@@ -100,7 +101,7 @@ final class FunctionPlanner {
   }
 
   private @Nullable Filter planFilter(Query query) throws IOException {
-    return query instanceof MatchAllDocsQuery ? null : filters.plan(searcher.rewrite(query));
+    return query instanceof MatchAllDocsQuery ? null : filters.plan(QueryRewriter.rewriteQuery(searcher, query));
   }
 
   private ColumnFunction planColumn(FieldFunction function) throws IOException {

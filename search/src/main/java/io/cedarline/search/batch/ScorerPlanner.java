@@ -139,7 +139,7 @@ final class ScorerPlanner {
         }
         Scorer scorer = createBooleanScorer(bool, scorers, boost);
         required.addAll(filters.planFilterClauses(bool));
-        excluded.addAll(filters.planAll(bool.getClauses(Occur.MUST_NOT)));
+        excluded.addAll(filters.planExcludedClauses(bool));
         yield scorer;
       }
       case ScoreWrapperQuery wrapper when isRescaled(wrapper) ->
@@ -261,7 +261,7 @@ final class ScorerPlanner {
   private Scorer planBoolean(BooleanQuery query, float boost) throws IOException {
     List<Scorer> required = planScorers(query.getClauses(Occur.MUST), boost);
     List<Filter> included = filters.planFilterClauses(query);
-    List<Filter> excluded = filters.planAll(query.getClauses(Occur.MUST_NOT));
+    List<Filter> excluded = filters.planExcludedClauses(query);
     if (!included.isEmpty() || !excluded.isEmpty()) {
       required.add(new ConstantScorer(filters.createConjunction(included, excluded), 0));
     }

@@ -34,7 +34,8 @@ final class WindowFilter {
       }
     }
     for (Filter clause : filter.getExcluded()) {
-      (clause.isUnionOfSets() ? excluded : otherExcluded).add(clause);
+      Filter loaded = clause instanceof LazyTermsFilter lazy ? lazy.loadSets() : clause;
+      (loaded.isUnionOfSets() ? excluded : otherExcluded).add(loaded);
     }
     remainder = new AndFilter(otherRequired, otherExcluded, segment.maxDoc());
     matches = new Window(segment);

@@ -1,5 +1,6 @@
 package io.cedarline.search.compile;
 
+import org.apache.lucene.search.TermInSetQuery;
 import io.cedarline.search.column.ColumnCondition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,7 +24,28 @@ public final class QueryRewriter {
   private QueryRewriter() {}
 
   public static Query rewriteQuery(IndexSearcher searcher, Query query) throws IOException {
-    return isFilteredConjunction(query) ? query : searcher.rewrite(query);
+    return switch (query) {
+      case TermInSetQuery terms -> terms.rewrite(searcher);
+      case BooleanQuery bool when isFilteredConjunction(bool) -> rewriteTermSets(searcher, bool);
+      case ScoreFunctionsQuery scored when isFilteredConjunction(scored.getInnerQuery()) ->
+          scored.withInnerQuery(rewriteQuery(searcher, scored.getInnerQuery()));
+      default -> searcher.rewrite(query);
+    };
+  }
+
+  /** Lucene has no weight for a set of terms until that is rewritten. */
+  private static Query rewriteTermSets(IndexSearcher searcher, BooleanQuery query)
+      throws IOException {
+    if (query.clauses().stream().noneMatch(clause -> clause.query() instanceof TermInSetQuery)) {
+      return query;
+    }
+    BooleanQuery.Builder rewritten = new BooleanQuery.Builder();
+    for (BooleanClause clause : query) {
+      rewritten.add(
+          clause.query() instanceof TermInSetQuery terms ? terms.rewrite(searcher) : clause.query(),
+          clause.occur());
+    }
+    return rewritten.build();
   }
 
   /** With several scoring clauses, flattening would change where sums are rounded. */
@@ -37,8 +59,8 @@ public final class QueryRewriter {
       boolean isSimple =
           switch (clause.occur()) {
             case MUST -> clause.query() instanceof TermQuery || hasDistinctTerms(clause.query());
-            case FILTER -> isPrimitiveFilter(clause.query());
-            case SHOULD, MUST_NOT -> false;
+            case FILTER, MUST_NOT -> isPrimitiveFilter(clause.query());
+            case SHOULD -> false;
           };
       if (!isSimple) {
         return false;
@@ -71,6 +93,6 @@ public final class QueryRewriter {
 
   private static boolean isPrimitiveFilter(Query query) {
     Query inner = query instanceof ConstantScoreQuery constant ? constant.getQuery() : query;
-    return inner instanceof TermQuery || inner instanceof ColumnCondition;
+    return query instanceof TermInSetQuery || inner instanceof TermQuery || inner instanceof ColumnCondition;
   }
 }

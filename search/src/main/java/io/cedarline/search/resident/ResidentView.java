@@ -106,6 +106,19 @@ public final class ResidentView implements AutoCloseable {
     return new PerSegment<>(getColumns(Kind.TEXT, field));
   }
 
+  public PerSegment<FingerprintColumn> getFingerprints(String field) throws IOException {
+    return new PerSegment<>(getColumns(Kind.FINGERPRINTS, field));
+  }
+
+  /** Returns no values if the ids do not fit in memory. */
+  public PerSegment<IdColumn> getIds() throws IOException {
+    try {
+      return new PerSegment<>(getColumns(Kind.IDS, MetadataFields.ID));
+    } catch (NotResidentException _) {
+      return new PerSegment<>(new Object[segments.size()]);
+    }
+  }
+
   /** Returns null if the tables of the numeric {@code field} do not fit in memory. */
   public @Nullable ValueTable findValueTable(String field, Segment segment) throws IOException {
     try {

@@ -45,6 +45,8 @@ public final class SegmentColumns {
     /** Stands in for tables that are evicted. */
     TERM_FILTER(4),
     BLOOM(1),
+    FINGERPRINTS(1),
+    IDS(1),
     VALUE_TABLE(1),
     VECTORS(1),
     /** A dictionary that holds every indexed term of the field, among others. */
@@ -198,6 +200,8 @@ public final class SegmentColumns {
       case TERM_FILTER -> TermFilter.load(Terms.getTerms(reader, field), slot::reserve);
       case TERM_TABLE -> TermTable.load(Terms.getTerms(reader, field), slot::reserve);
       case BLOOM -> BloomColumn.load(reader, field, slot::reserve);
+      case FINGERPRINTS -> FingerprintColumn.load(reader, field, slot::reserve);
+      case IDS -> IdColumn.load(reader, slot::reserve);
       case VALUE_TABLE -> ValueTable.load(reader, field, slot::reserve);
       case VECTORS -> ResidentVectors.loadField(reader, field, slot::reserve);
       case VOCABULARY -> loadVocabulary(reader, field, slot);

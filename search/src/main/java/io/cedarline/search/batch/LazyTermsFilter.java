@@ -1,0 +1,178 @@
+package io.cedarline.search.batch;
+
+import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.resident.FieldStatistics;
+import io.cedarline.search.resident.FingerprintColumn;
+import io.cedarline.search.resident.NotResidentException;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.ResidentView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefIterator;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches the documents with one of a few rare terms, such as the sellers that a shopper has
+ * blocked. Looking the terms up in every segment costs more than most searches, so it compares
+ * fingerprints until a candidate may match. The searching thread owns an instance. See
+ * journal/query-phase.md.
+ */
+final class LazyTermsFilter implements Filter {
+  /** In a field with fewer terms, most searches soon meet a match, and the sets stay cached. */
+  private static final int MAX_MEAN_DOCUMENT_FREQUENCY = 64;
+
+  /** Looking up one term in one segment costs as much as testing this many fingerprints. */
+  private static final int LOOKUP_COST = 16;
+
+  /** The same for the first fingerprint of a batch, whose cache miss overlaps with no other. */
+  private static final int BATCH_COST = 8;
+
+  final Query query;
+
+  private final List<Term> terms;
+  private final char[] fingerprints;
+  private final PerSegment<FingerprintColumn> columns;
+  private long remainingTestCount;
+
+  /** Null once it has been called. */
+  private @Nullable IOSupplier<Filter> setLoader;
+
+  private @Nullable Filter sets;
+
+  private LazyTermsFilter(Query query, List<Term> terms, ResidentView view, IOSupplier<Filter> setLoader)
+      throws IOException {
+    this.query = query;
+    this.terms = terms;
+    this.setLoader = setLoader;
+    columns = view.getFingerprints(terms.getFirst().field());
+    remainingTestCount = (long) LOOKUP_COST * terms.size() * view.getSegments().size();
+    fingerprints = new char[terms.size()];
+    for (int i = 0; i < fingerprints.length; i++) {
+      fingerprints[i] = FingerprintColumn.computeFingerprint(terms.get(i).bytes());
+    }
+  }
+
+  /**
+   * Returns null unless {@code query} lists a few terms of a single-valued field with many terms.
+   * {@code setLoader} returns the union of their sets.
+   */
+  static @Nullable LazyTermsFilter tryCreate(
+      Query query, ResidentView view, IOSupplier<Filter> setLoader) throws IOException {
+    List<Term> terms = listTerms(query);
+    try {
+      return !terms.isEmpty() && hasRareSingleTerms(terms.getFirst().field(), view)
+          ? new LazyTermsFilter(query, terms, view, setLoader)
+          : null;
+    } catch (NotResidentException _) {
+      return null;
+    }
+  }
+
+  private static List<Term> listTerms(Query query) throws IOException {
+    Query inner = query instanceof ConstantScoreQuery constant ? constant.getQuery() : query;
+    List<Term> terms = new ArrayList<>();
+    if (inner instanceof TermQuery term) {
+      terms.add(term.getTerm());
+    } else if (MultiTermQueries.unwrap(inner) instanceof TermInSetQuery set
+        && set.getTermsCount() <= FilterPlanner.MAX_SEPARATE_TERMS) {
+      BytesRefIterator iterator = set.getBytesRefIterator();
+      for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
+        terms.add(new Term(set.getField(), term));
+      }
+    }
+    return terms;
+  }
+
+  /** The first segment stands for the frequencies of all, because they affect only speed. */
+  private static boolean hasRareSingleTerms(String field, ResidentView view) throws IOException {
+    FieldStatistics statistics = view.getStatistics(field);
+    Terms sample = Terms.getTerms(view.getSegments().getFirst().reader(), field);
+    return !field.equals(MetadataFields.ID) && statistics.tokenCount() == statistics.documentCount()
+        && sample.size() * MAX_MEAN_DOCUMENT_FREQUENCY > sample.getDocCount();
+  }
+
+  /** Returns the equivalent union of sets, or this filter if they do not fit in memory. */
+  Filter loadSets() {
+    try {
+      sets = setLoader == null ? sets : setLoader.get();
+    } catch (NotResidentException _) {
+      // A pass that has started cannot restart on Lucene's scorers, so it reads the postings.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    setLoader = null;
+    return sets == null ? this : sets;
+  }
+
+  @Override
+  public long estimateCount() {
+    return (long) MAX_MEAN_DOCUMENT_FREQUENCY * terms.size();
+  }
+
+  @Override
+  public List<SetFilter> findCover() {
+    return List.of();
+  }
+
+  @Override
+  public int selectSlots(Batch batch, int[] slots) {
+    if (sets == null) {
+      remainingTestCount -= setLoader == null ? 0 : BATCH_COST + batch.count;
+      if ((setLoader == null || remainingTestCount > 0) && !mayHaveMatch(batch, slots)) {
+        return 0;
+      }
+      loadSets();
+    }
+    try {
+      return sets == null ? selectFromPostings(batch, slots) : sets.selectSlots(batch, slots);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The column is read in a loop of its own, so that its cache misses overlap. */
+  private boolean mayHaveMatch(Batch batch, int[] buffer) {
+    FingerprintColumn column = Objects.requireNonNull(columns.get(batch.segment));
+    for (int slot = 0; slot < batch.count; slot++) {
+      buffer[slot] = column.getFingerprint(batch.documents[slot]);
+    }
+    for (char fingerprint : fingerprints) {
+      for (int slot = 0; slot < batch.count; slot++) {
+        if (buffer[slot] == fingerprint) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private int selectFromPostings(Batch batch, int[] slots) throws IOException {
+    LeafReader reader = batch.segment.reader();
+    int slotCount = 0;
+    for (Term term : terms) {
+      PostingsEnum postings = reader.postings(term, PostingsEnum.NONE);
+      for (int slot = 0; postings != null && slot < batch.count; slot++) {
+        int doc = batch.documents[slot];
+        if ((postings.docID() < doc ? postings.advance(doc) : postings.docID()) == doc) {
+          slots[slotCount++] = slot;
+        }
+      }
+    }
+    Arrays.sort(slots, 0, slotCount);
+    return slotCount;
+  }
+}
