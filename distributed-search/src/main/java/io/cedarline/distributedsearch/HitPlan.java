@@ -15,8 +15,9 @@ import java.util.List;
  * @param firstFetchedHit the response includes the documents of the hits from this index on
  * @param likelyHitCount if positive, the response instead includes those documents of the first
  *     hits that are cached, or among this many and likely to reach the page
+ * @param countLimit up to how many matches the node counts exactly
  */
-record HitPlan(int hitCount, int firstFetchedHit, int likelyHitCount) {
+record HitPlan(int hitCount, int firstFetchedHit, int likelyHitCount, int countLimit) {
   /** The {@code firstFetchedHit} of a query whose documents are fetched by a second request. */
   static final int FETCH_LATER = Integer.MAX_VALUE;
 
@@ -24,6 +25,8 @@ record HitPlan(int hitCount, int firstFetchedHit, int likelyHitCount) {
   private static final double RETURNED_HIT_DEVIATIONS = 4;
 
   private static final double LIKELY_HIT_DEVIATIONS = 1;
+
+  private static final double COUNTED_MATCH_DEVIATIONS = 4;
 
   /** How a search divides its work between the query and later requests. */
   enum FetchMode {
@@ -33,30 +36,39 @@ record HitPlan(int hitCount, int firstFetchedHit, int likelyHitCount) {
     LIKELY,
     /** As {@link #LIKELY}, and a node returns only as many hits as can plausibly reach the page. */
     FEW_HITS,
+
+    /** As {@link #FEW_HITS}, and a node counts only its share of the total. From feature level 3. */
+    FEW_HITS_AND_MATCHES,
     /** All documents come with the hits. It replaces a fetch that failed. */
     INLINE;
 
     HitPlan planHits(SearchRequest request, List<HashRange> ranges) {
       int topHitCount = request.getTopHitCount();
+      int countLimit = request.totalHitsLimit();
       long hashCount = 0;
       for (HashRange range : ranges) {
         hashCount += range.size();
       }
       if (this == LATER || this == INLINE) {
-        return new HitPlan(topHitCount, this == LATER ? FETCH_LATER : 0, 0);
+        return new HitPlan(topHitCount, this == LATER ? FETCH_LATER : 0, 0, countLimit);
       }
       if (hashCount == HashRange.HASH_COUNT) {
-        return new HitPlan(topHitCount, request.from(), 0);
+        return new HitPlan(topHitCount, request.from(), 0, countLimit);
       }
       double mean = (double) topHitCount * hashCount / HashRange.HASH_COUNT;
+      if (this == FEW_HITS_AND_MATCHES && countLimit > 0) {
+        double meanCount = (double) countLimit * hashCount / HashRange.HASH_COUNT;
+        countLimit = Math.min(countLimit, addDeviations(meanCount + 1, COUNTED_MATCH_DEVIATIONS));
+      }
       return new HitPlan(
-          this == FEW_HITS
+          this != LIKELY
               ? Math.min(topHitCount, 1 + addDeviations(mean, RETURNED_HIT_DEVIATIONS))
               : topHitCount,
           FETCH_LATER,
           request.from() == 0 && request.details() == null
               ? addDeviations(mean, LIKELY_HIT_DEVIATIONS)
-              : 0);
+              : 0,
+ countLimit);
     }
   }
 
@@ -93,8 +105,8 @@ record HitPlan(int hitCount, int firstFetchedHit, int likelyHitCount) {
     return count;
   }
 
-  static HitPlan read(BinaryReader input) {
-    return new HitPlan(input.readVarInt(), input.readVarInt(), input.readVarInt());
+  static HitPlan read(BinaryReader input, int countLimit) {
+    return new HitPlan(input.readVarInt(), input.readVarInt(), input.readVarInt(), countLimit);
   }
 
   void write(BinaryWriter output) {

@@ -93,6 +93,11 @@ final class NodeAnswer {
     return documents.length < hitPlan.hitCount();
   }
 
+  /** Returns whether the node may have stopped counting before {@code countLimit} matches. */
+  boolean isCountTruncatedBefore(int countLimit) {
+    return hitPlan.countLimit() < countLimit && getResult().matchCount() > hitPlan.countLimit();
+  }
+
   Staleness getStaleness() {
     return response.staleness();
   }

@@ -157,6 +157,9 @@ final class SearchMessages {
     private static final int EXACT_SEARCH_AFTER_FLAG = 2;
     private static final int STALE_VIEWS_FLAG = 4;
 
+    /** The count limit of the plan follows the flags, from feature level 3 on. */
+    private static final int COUNT_LIMIT_FLAG = 8;
+
     /** Only a busy coordinator, which also sends its queries in batches, asks for few hits. */
     boolean isBatched() {
       return hitPlan.hitCount() < search.getTopHitCount();
@@ -177,7 +180,7 @@ final class SearchMessages {
           new HitPlan(
               hitPlan.hitCount(),
               Math.min(hitPlan.firstFetchedHit(), Math.max(0, hitPlan.hitCount() - 1)),
-              0),
+              0, hitPlan.countLimit()),
           timeoutNanos);
     }
 
@@ -190,7 +193,7 @@ final class SearchMessages {
       SearchRequest search = SearchRequest.read(input);
       boolean usesCache = input.readBoolean();
       int flags = input.readByte();
-      if ((flags & ~(MAY_DECLINE_FLAG | EXACT_SEARCH_AFTER_FLAG | STALE_VIEWS_FLAG)) != 0) {
+      if ((flags & ~(MAY_DECLINE_FLAG | EXACT_SEARCH_AFTER_FLAG | STALE_VIEWS_FLAG | COUNT_LIMIT_FLAG)) != 0) {
         throw new CorruptDataException("unknown query flags " + flags);
       }
       return new QueryRequest(
@@ -203,7 +206,7 @@ final class SearchMessages {
           usesCache,
           (flags & MAY_DECLINE_FLAG) != 0,
           (flags & STALE_VIEWS_FLAG) != 0,
-          HitPlan.read(input),
+          HitPlan.read(input, (flags & COUNT_LIMIT_FLAG) != 0 ? input.readVarInt() : search.totalHitsLimit()),
           input.readVarLong());
     }
 
@@ -215,12 +218,16 @@ final class SearchMessages {
           .writeVarLong(generation)
           .writeList(ranges, HashRange::write);
       search.write(output);
+      boolean hasCountLimit = hitPlan.countLimit() != search.totalHitsLimit();
       output
           .writeBoolean(usesCache)
           .writeByte(
               (mayDecline ? MAY_DECLINE_FLAG : 0)
                   | (allowsStaleViews ? STALE_VIEWS_FLAG : 0)
-                  | (search.hasExactSearchAfter() ? EXACT_SEARCH_AFTER_FLAG : 0));
+                  | (search.hasExactSearchAfter() ? EXACT_SEARCH_AFTER_FLAG : 0) | (hasCountLimit ? COUNT_LIMIT_FLAG : 0));
+      if (hasCountLimit) {
+ output.writeVarLong(hitPlan.countLimit());
+}
       hitPlan.write(output);
       output.writeVarLong(timeoutNanos);
     }

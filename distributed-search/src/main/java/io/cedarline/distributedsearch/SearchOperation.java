@@ -76,7 +76,10 @@ final class SearchOperation {
             && request.collapse() == null
             && request.pointInTime() == null
             && request.totalHitsLimit() != SearchRequest.EXACT_TOTAL_HITS;
-    return isBusy && isCheapToRepeat ? FetchMode.FEW_HITS : FetchMode.LIKELY;
+    if (!isBusy || !isCheapToRepeat) {
+      return FetchMode.LIKELY;
+    }
+    return context.metadata().getState().featureLevel() < FeatureLevel.THIRD ? FetchMode.FEW_HITS : FetchMode.FEW_HITS_AND_MATCHES;
   }
 
   private CompletableFuture<Coverage> coverRanges(
@@ -102,6 +105,10 @@ final class SearchOperation {
     if (!merged.exhaustedAnswers().isEmpty()) {
       return repeatQueries(coverage, merged.exhaustedAnswers()).thenCompose(this::fetchPage);
     }
+    List<NodeAnswer> undercounted = findUndercountedAnswers(coverage.answers());
+    if (!undercounted.isEmpty()) {
+      return repeatQueries(coverage, undercounted).thenCompose(this::fetchPage);
+    }
     List<Candidate> page = merged.hits();
     List<Candidate> missing =
         request.needsDocuments()
@@ -126,6 +133,18 @@ final class SearchOperation {
       parts.add(fetchOrReplace(answer, missingByAnswer.getOrDefault(answer, List.of())));
     }
     return Coverage.combineAll(parts).thenCompose(this::fetchPage);
+  }
+
+  /** Returns the answers whose counts are lower bounds, unless the sum exceeds the limit anyway. */
+  private List<NodeAnswer> findUndercountedAnswers(List<NodeAnswer> answers) {
+    int countLimit = request.totalHitsLimit();
+    long matchCount = 0;
+    for (NodeAnswer answer : answers) {
+      matchCount += answer.getResult().matchCount();
+    }
+    return matchCount > countLimit
+        ? List.of()
+        : answers.stream().filter(answer -> answer.isCountTruncatedBefore(countLimit)).toList();
   }
 
   /** Every document that is not known to be larger gets the same allowance. */
@@ -159,7 +178,7 @@ final class SearchOperation {
     return coverage.answers().stream().anyMatch(answer -> answer.getResult().timedOut());
   }
 
-  /** Replaces {@code exhausted} with answers that have all hits, so none is replaced twice. */
+  /** Replaces {@code exhausted} with answers that are not truncated, so none is replaced twice. */
   private CompletableFuture<Coverage> repeatQueries(Coverage coverage, List<NodeAnswer> exhausted) {
     context.client().getCounters().add(NodeCounter.SEARCH_REPEATED_QUERIES, exhausted.size());
     List<NodeAnswer> kept = new ArrayList<>(coverage.answers());

@@ -32,7 +32,7 @@ public enum NodeCounter {
       "Those of them that it read from the store, and not from its fetch cache."),
   SEARCH_FETCHES("Requests for the documents of hits that this coordinator sent after a query."),
   SEARCH_REPEATED_QUERIES(
-      "Queries that it repeated, because it had asked a node for too few hits."),
+      "Queries that it repeated, because it had asked a node for too few hits or matches."),
   SEARCHES_FORWARDED("Searches that it passed to the node that caches their result."),
   SEARCH_HEDGES("Late search requests that this node also sent to other replicas."),
   SEARCH_QUERIES("Query phases that this node ran on its own replicas."),

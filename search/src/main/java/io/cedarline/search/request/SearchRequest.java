@@ -122,7 +122,7 @@ public record SearchRequest(
                   : ParsedForm.CODEC.tryDecode(parsedForm))
               .orElseGet(() -> parseReceivedJson(json, nowMillis));
       return search.createCopy(
-          json, search.from, search.size, false, statisticsEpochIds, ParsedForm.NONE);
+          json, search.from, search.size, search.totalHitsLimit, false, statisticsEpochIds, ParsedForm.NONE);
     }
   }
 
@@ -180,6 +180,11 @@ public record SearchRequest(
         : createCopy(0, hitCount, hasExactSearchAfter, statisticsEpochIds);
   }
 
+  /** Returns this search with another {@code totalHitsLimit}. Its {@code json} is unchanged. */
+  public SearchRequest withTotalHitsLimit(int limit) {
+    return limit == totalHitsLimit ? this : createCopy(json, from, size, limit, hasExactSearchAfter, statisticsEpochIds, ParsedForm.NONE);
+  }
+
   /** Returns this search for one of several indices, whose fields may have different types. */
   public SearchRequest withExactSearchAfter() {
     return searchAfter.isEmpty() ? this : createCopy(from, size, true, statisticsEpochIds);
@@ -203,19 +208,20 @@ public record SearchRequest(
         : ParsedForm.CODEC
             .tryEncode(this)
             .map(
-                form -> createCopy(json, from, size, hasExactSearchAfter, statisticsEpochIds, form))
+                form -> createCopy(json, from, size, totalHitsLimit, hasExactSearchAfter, statisticsEpochIds, form))
             .orElse(this);
   }
 
   private SearchRequest createCopy(
       int newFrom, int newSize, boolean isExact, Map<UUID, Long> epochIds) {
-    return createCopy(json, newFrom, newSize, isExact, epochIds, ParsedForm.NONE);
+    return createCopy(json, newFrom, newSize, totalHitsLimit, isExact, epochIds, ParsedForm.NONE);
   }
 
   private SearchRequest createCopy(
       byte[] newJson,
       int newFrom,
       int newSize,
+ int newTotalHitsLimit,
       boolean isExact,
       Map<UUID, Long> epochIds,
       byte[] newParsedForm) {
@@ -233,7 +239,7 @@ public record SearchRequest(
         isExact,
         newFrom,
         newSize,
-        totalHitsLimit,
+        newTotalHitsLimit,
         trackScores,
         source,
         includeVersion,
