@@ -28,6 +28,7 @@ final class AnalysisChain extends Analyzer {
   private final List<UnaryOperator<Reader>> charFilters;
   private final Supplier<Tokenizer> tokenizerFactory;
   private final List<Filter> filters;
+  private final boolean joinsTokens;
 
   AnalysisChain(
       List<UnaryOperator<Reader>> charFilters,
@@ -36,10 +37,11 @@ final class AnalysisChain extends Analyzer {
     this.charFilters = List.copyOf(charFilters);
     this.tokenizerFactory = tokenizerFactory;
     this.filters = List.copyOf(filters);
+    joinsTokens = filters.stream().anyMatch(filter -> filter.effect() == Effect.JOINING);
   }
 
   boolean joinsTokens() {
-    return filters.stream().anyMatch(filter -> filter.effect() == Effect.JOINING);
+    return joinsTokens;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cedarline.search.batch;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +12,7 @@ final class AndFilter implements Filter {
   private final List<Filter> required;
   private final List<Filter> excluded;
   private final long maxDoc;
+  private @Nullable List<SetFilter> smallestCover;
 
   /** Without required filters, every document that is not excluded matches. */
   AndFilter(List<Filter> required, List<Filter> excluded, long maxDoc) {
@@ -64,7 +66,10 @@ final class AndFilter implements Filter {
 
   @Override
   public List<SetFilter> findCover() {
-    return findCover(_ -> true);
+    if (smallestCover == null) {
+ smallestCover = findCover(_ -> true);
+}
+ return smallestCover;
   }
 
   /** Returns the smallest cover of a required filter whose sets all pass {@code isUsable}. */
@@ -73,8 +78,8 @@ final class AndFilter implements Filter {
     for (Filter filter : required) {
       List<SetFilter> cover = filter.findCover();
       if (!cover.isEmpty()
-          && cover.stream().allMatch(isUsable)
-          && (best.isEmpty() || countDocuments(cover) < countDocuments(best))) {
+          && (best.isEmpty() || countDocuments(cover) < countDocuments(best))
+          && (cover.size() == 1 ? isUsable.test(cover.getFirst()) : cover.stream().allMatch(isUsable))) {
         best = cover;
       }
     }

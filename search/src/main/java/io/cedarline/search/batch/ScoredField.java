@@ -10,8 +10,6 @@ import java.util.Objects;
 
 /** BM25 with Lucene's default parameters, for one field in one search. */
 final class ScoredField {
-  private static final int NORM_COUNT = TextColumn.MAX_NORM + 1;
-
   private final String name;
   private final FieldStatistics statistics;
   private final PerSegment<TextColumn> columns;
@@ -21,7 +19,7 @@ final class ScoredField {
     this.name = name;
     this.statistics = statistics;
     columns = view.getText(name);
-    inverseNorms = statistics.computeInverseNorms(NORM_COUNT);
+    inverseNorms = view.getInverseNorms(statistics);
   }
 
   String getName() {

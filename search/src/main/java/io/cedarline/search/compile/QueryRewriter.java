@@ -36,16 +36,14 @@ public final class QueryRewriter {
   /** Lucene has no weight for a set of terms until that is rewritten. */
   private static Query rewriteTermSets(IndexSearcher searcher, BooleanQuery query)
       throws IOException {
-    if (query.clauses().stream().noneMatch(clause -> clause.query() instanceof TermInSetQuery)) {
-      return query;
-    }
-    BooleanQuery.Builder rewritten = new BooleanQuery.Builder();
+    List<BooleanClause> clauses = new ArrayList<>();
     for (BooleanClause clause : query) {
-      rewritten.add(
-          clause.query() instanceof TermInSetQuery terms ? terms.rewrite(searcher) : clause.query(),
-          clause.occur());
+      clauses.add(
+          clause.query() instanceof TermInSetQuery terms
+              ? new BooleanClause(terms.rewrite(searcher), clause.occur())
+              : clause);
     }
-    return rewritten.build();
+    return clauses.equals(query.clauses()) ? query : new BooleanQuery.Builder().add(clauses).build();
   }
 
   /** With several scoring clauses, flattening would change where sums are rounded. */

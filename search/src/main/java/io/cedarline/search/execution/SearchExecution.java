@@ -100,7 +100,7 @@ final class SearchExecution {
         postFilter == null ? query : addFilter(query, compile(() -> compiler.compile(postFilter)));
     LuceneSort sort =
         new LuceneSort(
-            context, request.sort().stream().filter(clause -> !isOmitted(clause)).toList());
+            context, omitsScoreClauses ? request.sort().stream().filter(clause -> !isOmitted(clause)).toList() : request.sort());
     FieldDoc after =
         request.searchAfter().isEmpty()
             ? null

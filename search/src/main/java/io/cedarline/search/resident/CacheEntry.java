@@ -56,7 +56,10 @@ final class CacheEntry {
     for (int i = 0; i < snapshot.segmentIds.length; i++) {
       update.keepValue(snapshot.segmentIds[i], snapshot.values[i], snapshot.byteCounts[i]);
     }
-    otherValues.forEach(other -> update.keepValue(other.segmentId, other.value, other.byteCount));
+    for (int i = 0; i < otherValues.size(); i++) {
+      SegmentValue other = otherValues.get(i);
+      update.keepValue(other.segmentId, other.value, other.byteCount);
+    }
     try {
       update.loadMissingValues(loader);
       snapshot = new Snapshot(group.getSegmentIds(), update.values, update.byteCounts);

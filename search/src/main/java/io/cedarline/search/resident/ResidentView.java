@@ -39,9 +39,12 @@ public final class ResidentView implements AutoCloseable {
   private final List<Segment> segments;
   private final SegmentGroup group;
   private final List<ColumnKey> countedColumns = new ArrayList<>();
+  private final List<LoadedColumns> loadedColumns = new ArrayList<>();
   private long reservedBytes;
   private long usedBytes;
   private boolean isDegraded;
+
+  private record LoadedColumns(Kind kind, String field, Object[] values) {}
 
   private record FrequencyTiersKey(Term term) implements OptionalKey<FrequencyTiers> {
     @Override
@@ -90,6 +93,11 @@ public final class ResidentView implements AutoCloseable {
 
   public FieldStatistics getStatistics(String field) throws IOException {
     return group.getStatistics(field);
+  }
+
+  /** Returns {@link FieldStatistics#computeInverseNorms}, which the caller must not change. */
+  public float[] getInverseNorms(FieldStatistics statistics) {
+    return group.getInverseNorms(statistics);
   }
 
   /** Returns columns that read Lucene's files if the field does not fit in memory. */
@@ -170,7 +178,19 @@ public final class ResidentView implements AutoCloseable {
         .toList();
   }
 
+  /** Loaders call this for each segment, so a repeated call hashes nothing. */
   private Object[] getColumns(Kind kind, String field) throws IOException {
+    for (LoadedColumns loaded : loadedColumns) {
+      if (loaded.kind == kind && loaded.field.equals(field)) {
+        return loaded.values;
+      }
+    }
+    Object[] values = loadColumns(kind, field);
+    loadedColumns.add(new LoadedColumns(kind, field, values));
+    return values;
+  }
+
+  private Object[] loadColumns(Kind kind, String field) throws IOException {
     ColumnKey key = new ColumnKey(kind, field);
     if (isPreloading) {
       Segment segment = segments.getFirst();

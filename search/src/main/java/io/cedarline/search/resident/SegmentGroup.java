@@ -29,6 +29,7 @@ final class SegmentGroup {
   private final LongIntHashMap indicesById = new LongIntHashMap();
   private final Map<ColumnKey, Columns> columnsByKey = new ConcurrentHashMap<>();
   private final Map<String, FieldStatistics> statistics = new ConcurrentHashMap<>();
+  private final Map<FieldStatistics, float[]> inverseNorms = new ConcurrentHashMap<>();
 
   SegmentGroup(UnionReader union, Function<LeafReader, SegmentColumns> columnSource) {
     this.union = union;
@@ -113,6 +114,10 @@ final class SegmentGroup {
 
   void forgetColumns(ColumnUsage evicted) {
     columnsByKey.values().removeIf(columns -> columns.usage.equals(evicted));
+  }
+
+  float[] getInverseNorms(FieldStatistics field) {
+    return inverseNorms.computeIfAbsent(field, key -> key.computeInverseNorms(TextColumn.MAX_NORM + 1));
   }
 
   FieldStatistics getStatistics(String field) throws IOException {

@@ -28,13 +28,14 @@ public final class LuceneSort {
 
   public LuceneSort(CompileContext context, List<SortClause> clauses) throws IOException {
     this.clauses = clauses;
+    List<SortField> fields = new ArrayList<>();
     for (int i = 0; i < clauses.size(); i++) {
       for (SortKey key : compileClause(context, clauses.get(i))) {
         keys.add(key);
+        fields.add(key.field());
         clauseIndexes.add(i);
       }
     }
-    List<SortField> fields = new ArrayList<>(keys.stream().map(SortKey::field).toList());
     fields.add(createHashKey(false).field());
     fields.add(createIdKey(false).field());
     sort = new Sort(fields.toArray(SortField[]::new)).rewrite(context.searcher());
