@@ -90,9 +90,9 @@ record OrFilter(List<Filter> filters, int minimumCount, @Nullable LazyUnion lazy
     if (minimumCount == 1 && batch.source != null && filters.contains(batch.source)) {
       return batch.selectAll(slots);
     }
-    PerSegment<DocumentSet> union = lazyUnion == null ? null : lazyUnion.findUnion(batch);
+    DocumentSet union = lazyUnion == null ? null : lazyUnion.findUnion(batch);
     if (union != null) {
-      return SetFilter.selectMembers(union.get(batch.segment), batch, slots);
+      return SetFilter.selectMembers(union, batch, slots);
     }
     int[] matchCounts = batch.scratch.acquireInts();
     Arrays.fill(matchCounts, 0, batch.count, 0);

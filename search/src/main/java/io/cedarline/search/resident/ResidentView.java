@@ -293,7 +293,7 @@ public final class ResidentView implements AutoCloseable {
               group,
               key,
               () -> estimateValueBytes(key, sets),
-              segment -> reserve(loader.load(segment))));
+              segment -> reserveValue(loader.load(segment))));
     } catch (NotResidentException _) {
       isDegraded = true;
       return new PerSegment<>(new Object[segments.size()]);
@@ -322,7 +322,7 @@ public final class ResidentView implements AutoCloseable {
           new @Nullable Object[] {cache.preloadValue(indexUuid, segments.getFirst(), key, loader)});
     }
     return new PerSegment<>(
-        cache.getValues(indexUuid, group, key, segment -> reserve(loader.load(segment))));
+        cache.getValues(indexUuid, group, key, segment -> reserveValue(loader.load(segment))));
   }
 
   /** Returns values that are not cached. */
@@ -330,12 +330,13 @@ public final class ResidentView implements AutoCloseable {
       throws IOException {
     @Nullable Object[] values = new Object[segments.size()];
     for (Segment segment : segments) {
-      values[segment.index()] = reserve(loader.load(segment));
+      values[segment.index()] = reserveValue(loader.load(segment));
     }
     return new PerSegment<>(values);
   }
 
-  private <V extends Accountable> @Nullable V reserve(@Nullable V value) {
+  /** Counts {@code value} as loaded until the view closes, and returns it. */
+  public <V extends Accountable> @Nullable V reserveValue(@Nullable V value) {
     if (value != null) {
       ensureReserved(value.ramBytesUsed());
       usedBytes += value.ramBytesUsed();
