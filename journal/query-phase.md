@@ -1,0 +1,1 @@
+# The fixed cost of a query phase
