@@ -274,8 +274,14 @@ final class TierSearch {
     }
   }
 
+  /**
+   * Scores often tie, and then the routing hash usually decides. Each shard has its own range of
+   * hashes, so the ties of most shards need no visit.
+   */
   private void addScoreStep(Segment segment, float maxScore, Action action) {
-    addStep(segment, maxScore, Long.MIN_VALUE, action);
+    List<SortKeys.Key> keys = hits.getKeys();
+    long secondKey = keys.size() > 1 ? keys.get(1).findMinKey(segment) : Long.MIN_VALUE;
+    addStep(segment, maxScore, secondKey, action);
   }
 
   private void addStep(Segment segment, float maxScore, long secondKey, Action action) {
