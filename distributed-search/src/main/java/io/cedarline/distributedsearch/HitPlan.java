@@ -37,7 +37,9 @@ record HitPlan(int hitCount, int firstFetchedHit, int likelyHitCount, int countL
     /** As {@link #LIKELY}, and a node returns only as many hits as can plausibly reach the page. */
     FEW_HITS,
 
-    /** As {@link #FEW_HITS}, and a node counts only its share of the total. From feature level 3. */
+    /**
+     * As {@link #FEW_HITS}, and a node counts only its share of the total. From feature level 3.
+     */
     FEW_HITS_AND_MATCHES,
     /** All documents come with the hits. It replaces a fetch that failed. */
     INLINE;
@@ -68,7 +70,7 @@ record HitPlan(int hitCount, int firstFetchedHit, int likelyHitCount, int countL
           request.from() == 0 && request.details() == null
               ? addDeviations(mean, LIKELY_HIT_DEVIATIONS)
               : 0,
- countLimit);
+          countLimit);
     }
   }
 

@@ -259,7 +259,8 @@ final class NodeSearcher {
         request
             .search()
             .withTopHitCount(
-                request.hitPlan().countReturnedHits(request.search(), request.ranges())).withTotalHitsLimit(request.hitPlan().countLimit());
+                request.hitPlan().countReturnedHits(request.search(), request.ranges()))
+            .withTotalHitsLimit(request.hitPlan().countLimit());
     PointInTimeReference pointInTime = search.pointInTime();
     if (pointInTime == null || search.searchAfter().isEmpty()) {
       return search;

@@ -180,7 +180,8 @@ final class SearchMessages {
           new HitPlan(
               hitPlan.hitCount(),
               Math.min(hitPlan.firstFetchedHit(), Math.max(0, hitPlan.hitCount() - 1)),
-              0, hitPlan.countLimit()),
+              0,
+              hitPlan.countLimit()),
           timeoutNanos);
     }
 
@@ -193,7 +194,9 @@ final class SearchMessages {
       SearchRequest search = SearchRequest.read(input);
       boolean usesCache = input.readBoolean();
       int flags = input.readByte();
-      if ((flags & ~(MAY_DECLINE_FLAG | EXACT_SEARCH_AFTER_FLAG | STALE_VIEWS_FLAG | COUNT_LIMIT_FLAG)) != 0) {
+      if ((flags
+              & ~(MAY_DECLINE_FLAG | EXACT_SEARCH_AFTER_FLAG | STALE_VIEWS_FLAG | COUNT_LIMIT_FLAG))
+          != 0) {
         throw new CorruptDataException("unknown query flags " + flags);
       }
       return new QueryRequest(
@@ -206,7 +209,9 @@ final class SearchMessages {
           usesCache,
           (flags & MAY_DECLINE_FLAG) != 0,
           (flags & STALE_VIEWS_FLAG) != 0,
-          HitPlan.read(input, (flags & COUNT_LIMIT_FLAG) != 0 ? input.readVarInt() : search.totalHitsLimit()),
+          HitPlan.read(
+              input,
+              (flags & COUNT_LIMIT_FLAG) != 0 ? input.readVarInt() : search.totalHitsLimit()),
           input.readVarLong());
     }
 
@@ -224,10 +229,11 @@ final class SearchMessages {
           .writeByte(
               (mayDecline ? MAY_DECLINE_FLAG : 0)
                   | (allowsStaleViews ? STALE_VIEWS_FLAG : 0)
-                  | (search.hasExactSearchAfter() ? EXACT_SEARCH_AFTER_FLAG : 0) | (hasCountLimit ? COUNT_LIMIT_FLAG : 0));
+                  | (search.hasExactSearchAfter() ? EXACT_SEARCH_AFTER_FLAG : 0)
+                  | (hasCountLimit ? COUNT_LIMIT_FLAG : 0));
       if (hasCountLimit) {
- output.writeVarLong(hitPlan.countLimit());
-}
+        output.writeVarLong(hitPlan.countLimit());
+      }
       hitPlan.write(output);
       output.writeVarLong(timeoutNanos);
     }

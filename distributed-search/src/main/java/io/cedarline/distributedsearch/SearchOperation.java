@@ -79,7 +79,9 @@ final class SearchOperation {
     if (!isBusy || !isCheapToRepeat) {
       return FetchMode.LIKELY;
     }
-    return context.metadata().getState().featureLevel() < FeatureLevel.THIRD ? FetchMode.FEW_HITS : FetchMode.FEW_HITS_AND_MATCHES;
+    return context.metadata().getState().featureLevel() < FeatureLevel.THIRD
+        ? FetchMode.FEW_HITS
+        : FetchMode.FEW_HITS_AND_MATCHES;
   }
 
   private CompletableFuture<Coverage> coverRanges(

@@ -26,7 +26,10 @@ class SharedCountLimitTest {
   @BeforeEach
   void startBusyCluster(@TempDir Path directory) {
     cluster =
-        new SearchCluster(1, NODE_COUNT, directory,
+        new SearchCluster(
+            1,
+            NODE_COUNT,
+            directory,
             new SearchCluster.Contents(NODE_COUNT, DOCUMENT_COUNT, SearchCluster::formatSource));
     for (int i = 0; i < 2 * RequestRates.MIN_BUSY_RATE; i++) {
       cluster.startSearch(cluster.nodes.getFirst(), "{'size':0}", UNCACHED);

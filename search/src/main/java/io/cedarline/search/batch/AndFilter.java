@@ -1,11 +1,11 @@
 package io.cedarline.search.batch;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Matches the documents that match every required filter and no excluded one. */
 final class AndFilter implements Filter {
@@ -67,9 +67,9 @@ final class AndFilter implements Filter {
   @Override
   public List<SetFilter> findCover() {
     if (smallestCover == null) {
- smallestCover = findCover(_ -> true);
-}
- return smallestCover;
+      smallestCover = findCover(_ -> true);
+    }
+    return smallestCover;
   }
 
   /** Returns the smallest cover of a required filter whose sets all pass {@code isUsable}. */
@@ -79,7 +79,9 @@ final class AndFilter implements Filter {
       List<SetFilter> cover = filter.findCover();
       if (!cover.isEmpty()
           && (best.isEmpty() || countDocuments(cover) < countDocuments(best))
-          && (cover.size() == 1 ? isUsable.test(cover.getFirst()) : cover.stream().allMatch(isUsable))) {
+          && (cover.size() == 1
+              ? isUsable.test(cover.getFirst())
+              : cover.stream().allMatch(isUsable))) {
         best = cover;
       }
     }

@@ -1,9 +1,9 @@
 package io.cedarline.search.batch;
 
-import io.cedarline.search.resident.ResidentView;
-import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.IdColumn;
 import io.cedarline.search.resident.IdReader;
+import io.cedarline.search.resident.PerSegment;
+import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.resident.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,7 +4,14 @@ import java.util.List;
 
 /** Decides which documents match a query, without scores. Deleted documents match too. */
 sealed interface Filter
-    permits SetFilter, ColumnFilter, AndFilter, OrFilter, LazyTermsFilter, PhraseFilter, NestedFilter, ScorerFilter {
+    permits SetFilter,
+        ColumnFilter,
+        AndFilter,
+        OrFilter,
+        LazyTermsFilter,
+        PhraseFilter,
+        NestedFilter,
+        ScorerFilter {
   /** Returns an estimate of the number of matches in all segments. */
   long estimateCount();
 

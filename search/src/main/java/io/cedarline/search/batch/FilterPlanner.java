@@ -336,7 +336,9 @@ final class FilterPlanner {
 
   /** Without a required clause, one optional clause must match. */
   static int getMinimumOptionalCount(BooleanQuery query) {
-    boolean hasRequiredClause = !query.getClauses(BooleanClause.Occur.MUST).isEmpty() || !query.getClauses(BooleanClause.Occur.FILTER).isEmpty();
+    boolean hasRequiredClause =
+        !query.getClauses(BooleanClause.Occur.MUST).isEmpty()
+            || !query.getClauses(BooleanClause.Occur.FILTER).isEmpty();
     return Math.max(query.getMinimumNumberShouldMatch(), hasRequiredClause ? 0 : 1);
   }
 

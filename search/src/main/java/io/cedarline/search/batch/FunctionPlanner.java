@@ -1,9 +1,9 @@
 package io.cedarline.search.batch;
 
-import io.cedarline.search.compile.QueryRewriter;
 import io.cedarline.search.compile.BoostingQuery;
 import io.cedarline.search.compile.FeatureQuery;
 import io.cedarline.search.compile.FieldFunction;
+import io.cedarline.search.compile.QueryRewriter;
 import io.cedarline.search.compile.RandomFunction;
 import io.cedarline.search.compile.ScoreFunctionsQuery;
 import io.cedarline.search.mapping.GeoPointFieldType;
@@ -101,7 +101,9 @@ final class FunctionPlanner {
   }
 
   private @Nullable Filter planFilter(Query query) throws IOException {
-    return query instanceof MatchAllDocsQuery ? null : filters.plan(QueryRewriter.rewriteQuery(searcher, query));
+    return query instanceof MatchAllDocsQuery
+        ? null
+        : filters.plan(QueryRewriter.rewriteQuery(searcher, query));
   }
 
   private ColumnFunction planColumn(FieldFunction function) throws IOException {

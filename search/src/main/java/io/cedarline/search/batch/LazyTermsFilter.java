@@ -53,7 +53,8 @@ final class LazyTermsFilter implements Filter {
 
   private @Nullable Filter sets;
 
-  private LazyTermsFilter(Query query, List<Term> terms, ResidentView view, IOSupplier<Filter> setLoader)
+  private LazyTermsFilter(
+      Query query, List<Term> terms, ResidentView view, IOSupplier<Filter> setLoader)
       throws IOException {
     this.query = query;
     this.terms = terms;
@@ -101,7 +102,8 @@ final class LazyTermsFilter implements Filter {
   private static boolean hasRareSingleTerms(String field, ResidentView view) throws IOException {
     FieldStatistics statistics = view.getStatistics(field);
     Terms sample = Terms.getTerms(view.getSegments().getFirst().reader(), field);
-    return !field.equals(MetadataFields.ID) && statistics.tokenCount() == statistics.documentCount()
+    return !field.equals(MetadataFields.ID)
+        && statistics.tokenCount() == statistics.documentCount()
         && sample.size() * MAX_MEAN_DOCUMENT_FREQUENCY > sample.getDocCount();
   }
 

@@ -1,18 +1,15 @@
 package io.cedarline.search.batch;
 
-import io.cedarline.search.resident.Segment;
 import io.cedarline.search.resident.DocumentSet;
 import io.cedarline.search.resident.NotResidentException;
-import io.cedarline.search.resident.PerSegment;
 import io.cedarline.search.resident.ResidentView;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.cedarline.search.resident.Segment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges some sets in a segment, once one search's probing of each of them there has cost as much as the merge. The
- * searching thread owns an instance.
+ * Merges some sets in a segment, once one search's probing of each of them there has cost as much
+ * as the merge. The searching thread owns an instance.
  */
 final class LazyUnion {
   /** Starting to probe or to merge a set in one segment costs as much as this many documents. */
@@ -56,7 +53,9 @@ final class LazyUnion {
   private long estimateMergeCost(Segment segment) {
     long cost = 0;
     for (SetFilter set : sets) {
-      cost += FIXED_COST + Math.min(set.getCount(segment), segment.maxDoc() / Scanner.MIN_WINDOW_DENSITY);
+      cost +=
+          FIXED_COST
+              + Math.min(set.getCount(segment), segment.maxDoc() / Scanner.MIN_WINDOW_DENSITY);
     }
     return MERGE_COST * cost;
   }
@@ -68,8 +67,6 @@ final class LazyUnion {
       return view.reserveValue(DocumentSet.mergeSets(segment, operands));
     } catch (NotResidentException _) {
       return null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.cedarline.search.batch;
 
 import io.cedarline.search.resident.DocumentSet;
-import io.cedarline.search.resident.PerSegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

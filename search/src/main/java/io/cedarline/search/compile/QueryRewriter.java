@@ -1,6 +1,5 @@
 package io.cedarline.search.compile;
 
-import org.apache.lucene.search.TermInSetQuery;
 import io.cedarline.search.column.ColumnCondition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 
 /**
@@ -43,7 +43,9 @@ public final class QueryRewriter {
               ? new BooleanClause(terms.rewrite(searcher), clause.occur())
               : clause);
     }
-    return clauses.equals(query.clauses()) ? query : new BooleanQuery.Builder().add(clauses).build();
+    return clauses.equals(query.clauses())
+        ? query
+        : new BooleanQuery.Builder().add(clauses).build();
   }
 
   /** With several scoring clauses, flattening would change where sums are rounded. */
@@ -91,6 +93,8 @@ public final class QueryRewriter {
 
   private static boolean isPrimitiveFilter(Query query) {
     Query inner = query instanceof ConstantScoreQuery constant ? constant.getQuery() : query;
-    return query instanceof TermInSetQuery || inner instanceof TermQuery || inner instanceof ColumnCondition;
+    return query instanceof TermInSetQuery
+        || inner instanceof TermQuery
+        || inner instanceof ColumnCondition;
   }
 }

@@ -100,7 +100,10 @@ final class SearchExecution {
         postFilter == null ? query : addFilter(query, compile(() -> compiler.compile(postFilter)));
     LuceneSort sort =
         new LuceneSort(
-            context, omitsScoreClauses ? request.sort().stream().filter(clause -> !isOmitted(clause)).toList() : request.sort());
+            context,
+            omitsScoreClauses
+                ? request.sort().stream().filter(clause -> !isOmitted(clause)).toList()
+                : request.sort());
     FieldDoc after =
         request.searchAfter().isEmpty()
             ? null

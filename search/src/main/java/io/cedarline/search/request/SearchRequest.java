@@ -122,7 +122,13 @@ public record SearchRequest(
                   : ParsedForm.CODEC.tryDecode(parsedForm))
               .orElseGet(() -> parseReceivedJson(json, nowMillis));
       return search.createCopy(
-          json, search.from, search.size, search.totalHitsLimit, false, statisticsEpochIds, ParsedForm.NONE);
+          json,
+          search.from,
+          search.size,
+          search.totalHitsLimit,
+          false,
+          statisticsEpochIds,
+          ParsedForm.NONE);
     }
   }
 
@@ -182,7 +188,10 @@ public record SearchRequest(
 
   /** Returns this search with another {@code totalHitsLimit}. Its {@code json} is unchanged. */
   public SearchRequest withTotalHitsLimit(int limit) {
-    return limit == totalHitsLimit ? this : createCopy(json, from, size, limit, hasExactSearchAfter, statisticsEpochIds, ParsedForm.NONE);
+    return limit == totalHitsLimit
+        ? this
+        : createCopy(
+            json, from, size, limit, hasExactSearchAfter, statisticsEpochIds, ParsedForm.NONE);
   }
 
   /** Returns this search for one of several indices, whose fields may have different types. */
@@ -208,7 +217,15 @@ public record SearchRequest(
         : ParsedForm.CODEC
             .tryEncode(this)
             .map(
-                form -> createCopy(json, from, size, totalHitsLimit, hasExactSearchAfter, statisticsEpochIds, form))
+                form ->
+                    createCopy(
+                        json,
+                        from,
+                        size,
+                        totalHitsLimit,
+                        hasExactSearchAfter,
+                        statisticsEpochIds,
+                        form))
             .orElse(this);
   }
 
@@ -221,7 +238,7 @@ public record SearchRequest(
       byte[] newJson,
       int newFrom,
       int newSize,
- int newTotalHitsLimit,
+      int newTotalHitsLimit,
       boolean isExact,
       Map<UUID, Long> epochIds,
       byte[] newParsedForm) {

@@ -117,7 +117,8 @@ final class SegmentGroup {
   }
 
   float[] getInverseNorms(FieldStatistics field) {
-    return inverseNorms.computeIfAbsent(field, key -> key.computeInverseNorms(TextColumn.MAX_NORM + 1));
+    return inverseNorms.computeIfAbsent(
+        field, key -> key.computeInverseNorms(TextColumn.MAX_NORM + 1));
   }
 
   FieldStatistics getStatistics(String field) throws IOException {

@@ -1,8 +1,8 @@
 package io.cedarline.search.execution;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.mapping.TestSchemas;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -68,7 +68,8 @@ class PersonalisedSearchTest {
             "'track_total_hits': false, 'sort': 'price'",
             "'track_total_hits': 50",
             "'aggs': {'price': {'sum': {'field': 'price'}}}");
-    return TestSchemas.parseJson("{'query': %s, %s}".formatted(query, Listing.pick(options, random)));
+    return TestSchemas.parseJson(
+        "{'query': %s, %s}".formatted(query, Listing.pick(options, random)));
   }
 
   private String createTermsQuery() {
@@ -77,7 +78,9 @@ class PersonalisedSearchTest {
     return termCount == 1
         ? "{'term': {'%s': '%s'}}".formatted(field, createKeyword())
         : "{'terms': {'%s': %s}}"
-            .formatted(field, Stream.generate(() -> "'" + createKeyword() + "'").limit(termCount).toList());
+            .formatted(
+                field,
+                Stream.generate(() -> "'" + createKeyword() + "'").limit(termCount).toList());
   }
 
   private String createText(int wordCount) {
