@@ -300,7 +300,7 @@ final class TierSearch {
 
   private boolean isObsolete(Step step) {
     return completedSegments.get(step.segment.index())
-        || (step.secondKey != Long.MIN_VALUE
+        || (step.bestKey == hits.getThreshold()
             && !hits.isCompetitive(step.segment, step.bestKey, step.secondKey));
   }
 
