@@ -29,6 +29,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [distribution](distribution.md) | The archive, the service and the JVM options |
 | [document-store](document-store.md) | The document store: one column family without a log |
 | [edit-background](edit-background.md) | The background cost of an edit |
+| [aligned-batches](aligned-batches.md) | Aligned write batches, and cheaper verification |
 | [edit-batching](edit-batching.md) | Batching edits at the production rate |
 | [expected-failures](expected-failures.md) | Tests that are expected to fail |
 | [expiry-and-repair](expiry-and-repair.md) | Expiry candidates come from the search index; the leader repairs itself |

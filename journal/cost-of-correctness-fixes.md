@@ -31,7 +31,7 @@ No run had a wrong answer.
 | 5 | 596f9e9 | 469 | 139 | 137,824 | 40 |
 | 6 | 729bfb84 | 560 | 198 | 88,653 | 54 |
 
-**The median CPU is 15% higher for a single edit, and 32% higher in bulks, whose peak rate is a third lower.** No fix was timed alone.
+**The median CPU is 15% higher for a single edit, and 32% higher in bulks, whose peak rate is a third lower.** They were timed alone [later](aligned-batches.md#the-two-fixes-each-alone).
 
 A third comparison took 0f85214b, and a fourth compared that with 7e6dc71a, whose write path is nearly the same. The runs are in order, and none had a wrong answer.
 

@@ -92,3 +92,6 @@ at once. The probe beat unconditional batching in eight of its nine pairs of win
 
 By the code, not by a measurement: the write-ahead log takes 256 MiB, the reserves 512 MiB, and each of four shards keeps 64 MiB for
 `index.feed.retention_bytes` and up to a segment of 32 MiB more. That is 1.1 to 1.2 GB, and none of it grows with the catalog.
+
+A later listing showed that this omits the start reserve. A node with a ring of 150 MiB had reserves of 300 and 225 MiB, beside 1 MiB of segments. The three files
+always take 4.5 rings: half the heap, up to 1,152 MiB. They were not reduced, because the reserve must hold a flush of all memtables, which can be a quarter of the heap.
