@@ -4,13 +4,14 @@ import { fetchJson } from './api.js';
 import { Chart } from './chart.js';
 import { createBadge, createTable, formatCount, formatDuration, getElement } from './dom.js';
 
+/** Consumers are listed in this order of states. */
 const STATE_TONES = /** @type {const} */ ({
-  running: 'green',
+  failed: 'red',
+  retrying: 'yellow',
   left_behind: 'yellow',
   creating: 'blue',
-  retrying: 'yellow',
-  failed: 'red',
   paused: 'gray',
+  running: 'green',
 });
 
 /**
@@ -21,6 +22,7 @@ const STATE_TONES = /** @type {const} */ ({
  * @property {{topic: string}} [sink]
  * @property {keyof STATE_TONES} state
  * @property {number | null} lag_events
+ * @property {boolean} [lag_estimated]
  * @property {number | null} lag_millis
  * @property {number | null} retained_bytes
  * @property {string | null} last_error
@@ -32,6 +34,8 @@ export async function updateConsumers() {
   /** @type {{consumers: Consumer[]}} */
   const { consumers } = await fetchJson('/_feed?local=true');
   lagChart.addSample(new Map(consumers.map((consumer) => [consumer.name, consumer.lag_millis])));
+  const states = Object.keys(STATE_TONES);
+  consumers.sort((left, right) => states.indexOf(left.state) - states.indexOf(right.state));
   const headings = [
     'Name',
     'State',
@@ -56,7 +60,7 @@ function createRow(consumer) {
     consumer.index,
     consumer.origins.join(', '),
     consumer.sink ? `push to ${consumer.sink.topic}` : 'pull',
-    formatFigure(consumer.lag_events, formatCount),
+    (consumer.lag_estimated ? '~' : '') + formatFigure(consumer.lag_events, formatCount),
     formatFigure(consumer.lag_millis, formatDuration),
     formatFigure(consumer.retained_bytes, formatBytes),
     consumer.last_error ?? '',

@@ -64,7 +64,7 @@ function createCell(content) {
 }
 
 /**
- * Runs `update`, and shows its failure in the panel until an update succeeds.
+ * Runs `update`, and shows its failure in the panels that it fills until an update succeeds.
  *
  * @param {string} panelId
  * @param {() => Promise<void>} update
@@ -76,8 +76,10 @@ export async function updatePanel(panelId, update) {
   } catch (error) {
     message = error instanceof Error ? error.message : String(error);
   }
-  getElement(panelId).querySelector('.error')?.replaceChildren(message);
-  getElement(panelId).classList.toggle('stale', message !== '');
+  for (const panel of document.querySelectorAll(`#${panelId}, [data-updated-with="${panelId}"]`)) {
+    panel.querySelector('.error')?.replaceChildren(message);
+    panel.classList.toggle('stale', message !== '');
+  }
 }
 
 /** @param {number} count */

@@ -5,7 +5,7 @@ import { updateConsumers } from './consumers.js';
 import { getControl, getElement, updatePanel } from './dom.js';
 import { updateEvents } from './events.js';
 import { updateRequests } from './requests.js';
-import { runSearch } from './search.js';
+import { changePage, runSearch } from './search.js';
 import { updateShards } from './shards.js';
 import { updateTasks } from './tasks.js';
 
@@ -62,6 +62,10 @@ addSubmitHandler('sign-in', 'sign-in', () => {
   return openDashboard(true);
 });
 addSubmitHandler('search-form', 'search', runSearch);
+getElement('previous-page').addEventListener('click', () =>
+  updatePanel('search', () => changePage(-1)),
+);
+getElement('next-page').addEventListener('click', () => updatePanel('search', () => changePage(1)));
 getElement('sign-out').addEventListener('click', () => location.reload());
 getElement('feed-index').addEventListener('change', () => {
   getElement('events').replaceChildren();

@@ -3,6 +3,7 @@
 import { fetchJson } from './api.js';
 import { createElement, formatCount, getControl, getElement } from './dom.js';
 
+const PAGE_SIZE = 10;
 const MAX_FIELD_COUNT = 20;
 const MAX_VALUE_LENGTH = 160;
 
@@ -14,20 +15,39 @@ const MAX_VALUE_LENGTH = 160;
 /** Identifies the latest search, so that a slow response cannot replace a newer one. */
 let searchCount = 0;
 
-export async function runSearch() {
+/** The displayed page. Paging ignores later changes of the form. */
+let currentPage = { index: '', query: '', offset: 0 };
+
+export function runSearch() {
+  const query = createQuery(getControl('query').value.trim());
+  return showPage({ index: getControl('search-index').value, query, offset: 0 });
+}
+
+/** @param {1 | -1} direction */
+export function changePage(direction) {
+  return showPage({ ...currentPage, offset: currentPage.offset + direction * PAGE_SIZE });
+}
+
+/** @param {typeof currentPage} page */
+async function showPage(page) {
+  const { index, query, offset } = page;
   const searchNumber = ++searchCount;
+  currentPage = page;
   getElement('hit-count').textContent = '';
   getElement('hits').replaceChildren();
-  const index = getControl('search-index').value;
+  getElement('previous-page').hidden = offset === 0;
+  getElement('next-page').hidden = true;
   if (index === '') {
     throw new Error('The cluster has no index.');
   }
-  const body = `{"query":${createQuery(getControl('query').value.trim())}}`;
+  const body = `{"from":${offset},"size":${PAGE_SIZE},"query":${query}}`;
   /** @type {SearchResponse} */
   const { took, hits } = await fetchJson(`/${encodeURIComponent(index)}/_search`, body);
   if (searchNumber === searchCount) {
     const total = formatCount(hits.total.value) + (hits.total.relation === 'gte' ? '+' : '');
-    getElement('hit-count').textContent = `${total} found in ${took} ms`;
+    getElement('hit-count').textContent =
+      `${total} found in ${took} ms, page ${1 + offset / PAGE_SIZE}`;
+    getElement('next-page').hidden = offset + PAGE_SIZE >= hits.total.value;
     getElement('hits').replaceChildren(...hits.hits.map(createHit));
   }
 }

@@ -1,6 +1,8 @@
 // ConsoleIT starts the clusters, and describes them in CEDARLINE_FIXTURE.
 
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { createServer } from 'node:http';
 import { after, before, test } from 'node:test';
 import { launchBrowser } from './browser.js';
 
@@ -18,8 +20,8 @@ let browser;
  * @param {string} path
  * @param {object | string} [body]
  */
-async function sendRequest(method, path, body) {
-  const response = await fetch(fixture.securedUrl + path, {
+async function sendRequest(method, path, body, url = fixture.securedUrl) {
+  const response = await fetch(url + path, {
     method,
     body: typeof body === 'object' ? JSON.stringify(body) : body,
     headers: { 'content-type': 'application/json', authorization: `ApiKey ${fixture.adminKey}` },
@@ -203,6 +205,61 @@ test('a split and a dead node show in tasks and shards', async (context) => {
   await waitForText(page, '.node', 'n2down');
   await waitForText(page, '#health', 'yellow');
   assert.equal(await page.locator('#nodes .replica.unassigned').count(), 4);
+  await waitForText(page, '#problems li', /^\[listings\]\[0, 1, 2, 3\]: .*n2/);
+});
+
+test('an index of 128 shards shows its lag, all new events and a second page', async (context) => {
+  const sink = createServer((_, response) => response.writeHead(503).end()).listen(0, '127.0.0.1');
+  context.after(() => sink.close().closeAllConnections());
+  await once(sink, 'listening');
+  const { port } = /** @type {import('node:net').AddressInfo} */ (sink.address());
+  const url = fixture.openUrl;
+  await sendRequest('PUT', '/items', { settings: { number_of_shards: 128 } }, url);
+  await sendRequest('PUT', '/_feed/audit', { index: 'items' }, url);
+  await sendRequest(
+    'PUT',
+    '/_feed/pricing',
+    {
+      index: 'items',
+      sink: { type: 'queue', url: `http://127.0.0.1:${port}`, topic: 'p'.repeat(100) },
+    },
+    url,
+  );
+  await sendRequest('PUT', '/items/_doc/L0', { price: 0, text: 'oak '.repeat(80) }, url);
+  const page = await openConsole(context, url);
+  await waitForText(page, '#consumer-list tbody tr:first-child', /^pricingretrying/);
+  await waitForText(page, '#consumer-list tr:first-child td:nth-child(6)', /^1$/);
+  // FeedServiceTest covers the cases in which the server estimates.
+  await page.route(
+    '**/_feed?local=true',
+    async (route) => {
+      const { consumers } = await sendRequest('GET', '/_feed', undefined, url);
+      await route.fulfill({ json: { consumers: [{ ...consumers[1], lag_estimated: true }] } });
+    },
+    { times: 1 },
+  );
+  await waitForText(page, '#consumer-list td:nth-child(6)', /^~1$/);
+  await waitForText(page, '#events td', 'oak');
+  for (const selector of ['#consumer-list td:last-child', '#events td:last-child']) {
+    const cell = page.locator(selector).first();
+    assert.equal(await cell.evaluate((element) => element.scrollWidth - element.clientWidth), 0);
+  }
+
+  for (let price = 1; price <= 11; price++) {
+    await sendRequest('PUT', '/items/_doc/L0', { price }, url);
+    await sendRequest('PUT', `/items/_doc/L${price}`, { price }, url);
+  }
+  await page.locator('#events tbody tr', { hasText: 'client' }).nth(22).waitFor();
+
+  await sendRequest('POST', '/items/_refresh', undefined, url);
+  await submitSearch(page, '');
+  await waitForText(page, '#hit-count', /^12 found.*page 1/);
+  const firstIds = await page.locator('#hits h3').allTextContents();
+  await page.click('#next-page');
+  await waitForText(page, '#hit-count', 'page 2');
+  const secondIds = await page.locator('#hits h3').allTextContents();
+  assert.equal(new Set([...firstIds, ...secondIds]).size, 12);
+  assert.equal(await page.isVisible('#next-page'), false);
 });
 
 test('no node is shown as up while the serving node is paused or dead', async (context) => {
@@ -212,6 +269,9 @@ test('no node is shown as up while the serving node is paused or dead', async (c
     assert.deepEqual(await page.locator('.node .title').allTextContents(), ['n0unknown']);
     await page.locator('#shards.stale').waitFor();
     await page.locator('#consumers.stale').waitFor();
+    for (const chart of ['search', 'write', 'lag']) {
+      await page.locator(`.stale > #${chart}-chart`).waitFor();
+    }
   };
   await waitForText(page, '.node', 'n0up');
 

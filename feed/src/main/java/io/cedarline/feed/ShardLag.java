@@ -3,7 +3,6 @@ package io.cedarline.feed;
 /**
  * How far a consumer is behind one shard.
  *
- * @param eventCount 0 only if it is exact
  * @param estimated whether {@code eventCount} is extrapolated from parts of the backlog
  * @param millis the age of the oldest undelivered event
  * @param retainedBytes the size of the log that the acknowledged position holds

@@ -1,6 +1,7 @@
 package io.cedarline.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.launcher.support.ConnectionOptions;
 import java.io.IOException;
@@ -47,10 +48,14 @@ public final class StatusCommand implements Callable<Integer> {
       JsonTables.printTable(
           output, readTable(client, "shards"), "index shard range prirep state docs node");
     }
+    JsonNode consumers = client.get("/_feed?local=true").requireSuccess().path("consumers");
+    for (JsonNode consumer : consumers) {
+      if (consumer.path("lag_estimated").asBoolean()) {
+        ((ObjectNode) consumer).put("lag_events", "~" + consumer.path("lag_events").asText());
+      }
+    }
     JsonTables.printTable(
-        output,
-        client.get("/_feed?local=true").requireSuccess().path("consumers"),
-        "name index state lag_events lag_millis retained_bytes last_error");
+        output, consumers, "name index state lag_events lag_millis retained_bytes last_error");
     return status.equals("red") ? 1 : 0;
   }
 

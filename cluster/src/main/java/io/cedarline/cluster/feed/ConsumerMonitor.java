@@ -137,8 +137,13 @@ final class ConsumerMonitor {
                 new ShardReport(lowestState, ShardLag.NONE, SnapshotStatus.COMPLETED, gap),
                 ShardReport::combine);
     State state = consumer.paused() ? State.PAUSED : total.state();
+    ShardLag lag = total.lag();
+    // Scripts wait for a lag of 0, so only an exact count may be 0.
+    if (lag != null && lag.estimated() && lag.eventCount() == 0) {
+      lag = new ShardLag(1, true, lag.millis(), lag.retainedBytes());
+    }
     return new ConsumerStatus(
-        consumer, state, total.lag(), total.snapshot(), total.error(), total.keylessWriteCount());
+        consumer, state, lag, total.snapshot(), total.error(), total.keylessWriteCount());
   }
 
   private CompletableFuture<List<ShardReport>> requestReports(
@@ -191,13 +196,18 @@ final class ConsumerMonitor {
     boolean isLowerBound =
         progress.delivered().entries().isEmpty()
             && confirmedPosition < logged.getLowestAcknowledged();
+    // A coordinator of release 0.3.0 would report an estimated sum of 0.
+    int minCount = metadata.getState().featureLevel() < FeatureLevel.THIRD ? 1 : 0;
     return lagMeter
         .measureLag(replica, consumer, logged, progress.delivered())
         .thenApply(
             lag ->
                 isLowerBound
                     ? new ShardLag(
-                        Math.max(1, lag.eventCount()), true, lag.millis(), lag.retainedBytes())
+                        Math.max(minCount, lag.eventCount()),
+                        true,
+                        lag.millis(),
+                        lag.retainedBytes())
                     : lag)
         .thenApply(
             lag -> createReport(replica, consumer, logged, confirmedPosition, progress, lag));

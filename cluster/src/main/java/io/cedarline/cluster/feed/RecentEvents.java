@@ -19,6 +19,7 @@ import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.event.Event;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +34,7 @@ public final class RecentEvents {
   private static final int MAX_BYTES_PER_SHARD = 1 << 20;
   private static final int MAX_PREVIEW_BYTES = 400;
 
-  /** A shard gives this many times its even share, because traffic is uneven. */
+  /** A shard first gives this many times its even share, because traffic is uneven. */
   private static final int SHARE_FACTOR = 4;
 
   /** An event with only the start of its document, as text. It maps to JSON. */
@@ -76,9 +77,25 @@ public final class RecentEvents {
                   Math.min(
                       maxCount, Math.ceilDiv(SHARE_FACTOR * maxCount, Math.max(1, shards.size())));
               return Futures.collectAll(
-                  shards.stream().map(shard -> requestSample(shard, count)).toList());
+                      shards.stream().map(shard -> requestSample(shard, count)).toList())
+                  .thenCompose(samples -> extendSamples(shards, samples, count, maxCount));
             })
         .thenApply(samples -> mergeSamples(samples, maxCount));
+  }
+
+  /** Asks again for the shards whose {@code count} events are all among the newest. */
+  private CompletableFuture<List<Sample>> extendSamples(
+      List<ShardId> shards, List<Sample> samples, int count, int maxCount) {
+    List<Summary> newest = mergeSamples(samples, maxCount).events;
+    List<CompletableFuture<Sample>> extended = new ArrayList<>();
+    for (int i = 0; i < shards.size(); i++) {
+      List<Summary> events = samples.get(i).events;
+      extended.add(
+          count < maxCount && events.size() == count && newest.containsAll(events)
+              ? requestSample(shards.get(i), maxCount)
+              : CompletableFuture.completedFuture(samples.get(i)));
+    }
+    return Futures.collectAll(extended);
   }
 
   private CompletableFuture<Sample> requestSample(ShardId shard, int count) {

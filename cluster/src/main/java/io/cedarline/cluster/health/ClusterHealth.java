@@ -5,7 +5,9 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.metadata.state.ClusterState;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ public record ClusterHealth(
     @Nullable String metadataProblem,
     List<ShardHealth> shards,
     List<String> indexProblems) {
+  private static final int MAX_LISTED_SHARD_COUNT = 8;
+
   ClusterHealth withIndexProblems(List<ShardHealth> degradedShards, List<String> problems) {
     return new ClusterHealth(
         state, reachableNodes, metadataLeader, metadataProblem, degradedShards, problems);
@@ -91,12 +95,27 @@ public record ClusterHealth(
       problems.add("metadata: " + metadataProblem);
     }
     problems.addAll(indexProblems);
+    record Cause(String indexName, String problem) {}
+    Map<Cause, List<String>> ordinalsByCause = new LinkedHashMap<>();
     for (ShardHealth shard : shards) {
       if (shard.problem() != null) {
-        problems.add("[" + shard.indexName() + "][" + shard.ordinal() + "]: " + shard.problem());
+        ordinalsByCause
+            .computeIfAbsent(new Cause(shard.indexName(), shard.problem()), _ -> new ArrayList<>())
+            .add(Integer.toString(shard.ordinal()));
       }
     }
+    ordinalsByCause.forEach(
+        (cause, ordinals) ->
+            problems.add(
+                "[%s][%s]: %s"
+                    .formatted(cause.indexName, formatOrdinals(ordinals), cause.problem)));
     return problems;
+  }
+
+  private static String formatOrdinals(List<String> ordinals) {
+    int count = Math.min(ordinals.size(), MAX_LISTED_SHARD_COUNT);
+    return String.join(", ", ordinals.subList(0, count))
+        + (count < ordinals.size() ? " and %d more".formatted(ordinals.size() - count) : "");
   }
 
   public static HealthStatus getWorstStatus(List<ShardHealth> shards) {

@@ -452,6 +452,23 @@ class FeedServiceTest {
   }
 
   @Test
+  void unconfirmedShardsAddNothingToTheLag() {
+    startCluster(3, "\"number_of_shards\":4");
+    writeDocuments(20);
+    SinkConfig sink = new SinkConfig("http://127.0.0.1", "pricing");
+    ConsumerSpec spec =
+        new ConsumerSpec(
+            "pricing", INDEX, List.of(Origin.CLIENT), ConsumerStart.SNAPSHOT, false, sink);
+    cluster.await(getFeed().createConsumer(spec, TIMEOUT));
+    awaitTopicEvents("pricing");
+    cluster.getSink().getTopic("empty").setReachable(false);
+
+    redirectPricing("empty");
+
+    assertThat(getPricingStatus().lag()).matches(lag -> lag.eventCount() == 1 && lag.estimated());
+  }
+
+  @Test
   void statusReportsNoCompleteSinkBeforeTheNewSinkHasEveryEvent() {
     startCluster(3, "\"number_of_shards\":1");
     writeDocuments(20);
