@@ -27,7 +27,7 @@ The design review had named the tick of the Raft loop. It was small. The step of
 
 It took 23 ms of virtual time, which counts no CPU. While a node is silent, a round waits 300 ms for it. Load balancers use `/_ready` instead.
 
-## Against the goals
+## Against the goals, before the changes below
 
 | Goal | Result |
 |---|---|
@@ -36,9 +36,47 @@ It took 23 ms of virtual time, which counts no CPU. While a node is silent, a ro
 | Under 0.1 cores for an idle node | Not shown. A real node with 61 replicas, one of three, used 0.055 cores without the JIT. Its messages share packets with two peers; at 200 nodes it would send 1,718 a second. |
 | The traffic of a node at 1,000 nodes is within twice that at 48 | Measured only at 500 nodes, with three replicas each: a mean of 100 messages and 5,877 bytes a second, against 103 and 5,983 at 48. The metadata leader's own traffic still grows. At 1,000, `IdleTrafficTest` exhausted a heap of 11 GiB. |
 
-## Not built
+## Idle shards
 
-- **Quiescing idle groups.** A failover in 500 ms needs a heartbeat on every pair of nodes that shares a group, and at 200 nodes nearly each pair shares
-  only one. Heartbeats between nodes would thus save few packets. It pays only together with a placement that reuses sets of nodes.
-- **A log of deltas for the stored state.** The state travels as deltas, but each node rewrites its file.
-- **Placement by traffic.** Documents and free space count; edits and searches do not.
+Twelve one-core nodes with 61 replicas each, which had 8 peers, used 0.093 cores each after three minutes: 0.034 in the replication transport and 0.031 in its loop.
+That is one sample of 5 s. At 200 nodes, the first placement gave a node 79 peers, so hardly any messages shared a packet.
+
+| Option | Assessment |
+|---|---|
+| Stop the heartbeats of idle groups, and watch nodes instead; on paper | A failover in 500 ms needs a packet every 50 ms on each pair of nodes that shares a group. That is what batched heartbeats already cost. It would save only the work for each group, and would miss a single failed replica. |
+| **Fewer peers** | A node with eight peers reuses them. A failed node's leaders then go to about 11 nodes instead of 79, and fewer pairs of failures cost a majority, but each such pair costs more shards. |
+| **Defer a response that repeats the last** | It leaves with the follower's own heartbeats. The leader's heartbeats and the election timeout are unchanged. |
+| **Align the lease renewals of idle replicas** | Each took four to six messages of its own. |
+
+| Mean peers at 200 nodes and four indices of 1,024 shards, in a model of the placement | |
+|---|---|
+| Turns alone | 78.6 |
+| Prefer a peer among the nodes with the fewest replicas | 19.9 |
+| Fix each node's final count first, and prefer a peer below its count | 12.8; but 26.4 with 64 indices of 64 shards |
+| **Prefer a peer among the nodes below the row's mean** | 11.4; and 7.4 with those |
+
+The second option fails because rows of 67 and 66 nodes drift against each other. Moves use only that option, so a cluster that grew by moves has more peers. That was not measured.
+
+| Messages a second of a simulated node, with 30 shards on 3 nodes | |
+|---|---|
+| Before | 163 |
+| Aligned renewals alone | 143 |
+| Deferred responses alone | 118 |
+| Both | 101 |
+
+With all three changes and 60 replicas on each node, `IdleTrafficTest` counts 272 messages and 79 KB a second at 48 nodes, and **330 messages and 80 KB at 200, against 1,718 before**.
+
+## The stored state
+
+A log of deltas would need framing, recovery and compaction. A second atomic file with all changes since the first needs none, and one changed route makes it less than a fiftieth of the state.
+Its effect on a rebalancing cluster was not timed.
+
+## Placement by load
+
+The shards of an index get equal traffic, so balancing each index already balances a large one. Write rates now count in the total, which matters for indices with fewer shards than nodes.
+The weight of 500 writes a second is an estimate, and no cluster was measured with it. Searches are not reported for each shard, and do not count.
+
+## Changes after a failover
+
+On twelve local nodes, a change of a setting waited 3.8 s after the metadata leader was killed, although the election is quick. The new leader waits 2 s for the dead node's lease
+in each publication, until it marks the node as down. Waiting only once would take about 2.4 s, but would shorten the protection of a node that was paused during the election. It was not built.
