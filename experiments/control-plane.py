@@ -103,17 +103,20 @@ def measure_idle_cluster(options: argparse.Namespace) -> None:
         send_request(f"{urls[-1]}/{INDEX_PREFIX}small-{number}", "DELETE")
 
 
-def time_election(url: str, former_leader: str) -> None:
-    """The result also covers the last successful request, and so is an upper bound."""
-    confirmation_time = time.monotonic()
-    while True:
-        request_time = time.monotonic()
-        with suppress(OSError, StopIteration):
-            if find_metadata_leader(url) != former_leader:
-                print(f"a new leader after {time.monotonic() - confirmation_time:.2f} s")
-                return
-            confirmation_time = request_time
+def time_reads(index_url: str, seconds: int) -> None:
+    """Reading the mappings needs a metadata leader."""
+    times = [time.monotonic()]
+    while time.monotonic() < times[0] + seconds:
+        with suppress(OSError):
+            send_request(f"{index_url}/_mapping")
+            times.append(time.monotonic())
         time.sleep(0.1)
+    print_gaps("reads", times)
+
+
+def print_gaps(label: str, times: list[float]) -> None:
+    gaps = [end - start for start, end in itertools.pairwise([*times, time.monotonic()])]
+    print_distribution(f"seconds between {label}, with a delay of 0.1", gaps)
 
 
 def measure_failover(options: argparse.Namespace) -> None:
@@ -122,7 +125,7 @@ def measure_failover(options: argparse.Namespace) -> None:
     index_url = f"{url}/{INDEX_PREFIX}failover"
     send_request(index_url, "PUT")
     print(f"the metadata leader is {leader}", flush=True)
-    Thread(target=time_election, args=(url, leader), daemon=True).start()
+    Thread(target=time_reads, args=(index_url, options.seconds)).start()
     times = [time.monotonic()]
     if options.kill_command:
         subprocess.run(options.kill_command.replace("{}", leader), shell=True, check=True)
@@ -131,9 +134,7 @@ def measure_failover(options: argparse.Namespace) -> None:
             send_request(f"{index_url}/_settings", "PUT", {"max_result_window": len(times)})
             times.append(time.monotonic())
         time.sleep(0.1)
-    times.append(time.monotonic())
-    gaps = [end - start for start, end in itertools.pairwise(times)]
-    print_distribution("seconds between acknowledged changes, with a delay of 0.1", gaps)
+    print_gaps("acknowledged changes", times)
     print(f"the metadata leader is {find_metadata_leader(url)}")
     send_request(index_url, "DELETE")
 

@@ -39,6 +39,12 @@ final class SummaryCollector {
   /** A round starts after this delay for each node, which bounds the leader's rate of requests. */
   private static final Duration ROUND_DELAY_PER_NODE = Duration.ofNanos(100_000);
 
+  /**
+   * From this many nodes on, a node gets its first reports directly, because relaying them all
+   * would stall the leader.
+   */
+  private static final int MIN_LARGE_NODE_COUNT = 64;
+
   private record Request(Set<Long> knownVersions) {}
 
   private static final Codec<Request> REQUEST_CODEC = Codec.ofJson(Request.class);
@@ -101,6 +107,10 @@ final class SummaryCollector {
       return directCollector.collectReports(nodes);
     }
     Map<NodeId, VersionedReport> known = knownReports;
+    boolean isLarge = nodes.size() >= MIN_LARGE_NODE_COUNT;
+    if (isLarge && known.size() < nodes.size() / 2) {
+      return collectDirectly(nodes);
+    }
     Deadline deadline = Deadline.after(directCollector.queries().clock(), LEADER_TIMEOUT);
     return leaders
         .call(ShardId.METADATA, SUMMARY, createRequest(known.values().stream()), deadline, false)
@@ -112,7 +122,13 @@ final class SummaryCollector {
                             .filter(report -> ids.contains(report.node()))
                             .map(VersionedReport::toHealthReport)
                             .toList())
-                    : directCollector.collectReports(nodes));
+                    : isLarge ? collectDirectly(nodes) : directCollector.collectReports(nodes));
+  }
+
+  /** Keeps the reports, so that the leader's next summary can leave them out. */
+  private CompletableFuture<List<HealthReport>> collectDirectly(Collection<NodeMetadata> nodes) {
+    return revalidateReports(nodes)
+        .thenApply(reports -> reports.stream().map(VersionedReport::toHealthReport).toList());
   }
 
   private static Request createRequest(Stream<VersionedReport> known) {
@@ -142,12 +158,14 @@ final class SummaryCollector {
     synchronized (this) {
       nextRound = null;
     }
+    return revalidateReports(metadata.getState().nodes().values());
+  }
+
+  private CompletableFuture<List<VersionedReport>> revalidateReports(
+      Collection<NodeMetadata> nodes) {
     Map<NodeId, VersionedReport> known = knownReports;
     return directCollector
-        .queryNodes(
-            metadata.getState().nodes().values(),
-            REVALIDATE,
-            node -> createRequest(Stream.ofNullable(known.get(node))))
+        .queryNodes(nodes, REVALIDATE, node -> createRequest(Stream.ofNullable(known.get(node))))
         .thenApply(reports -> storeReports(reports, known));
   }
 }

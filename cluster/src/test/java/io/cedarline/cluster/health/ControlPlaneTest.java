@@ -12,6 +12,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +80,25 @@ class ControlPlaneTest {
 
     assertThat(sizesByRpc.get("metadata.heartbeat_delta").getAverage()).isLessThan(600);
     assertThat(cluster.getState().nodes().values()).filteredOn(NodeMetadata::live).hasSize(11);
+  }
+
+  private long sumMetadataBytes() {
+    return Stream.of("metadata.publish", "metadata.discover")
+        .filter(sizesByRpc::containsKey)
+        .mapToLong(name -> sizesByRpc.get(name).getSum())
+        .sum();
+  }
+
+  @Test
+  void largeStateTravelsCompressedAndIsNotResentAfterAFailover() {
+    recordMessages();
+    cluster.createIndex("large", 128);
+    cluster.awaitStatus(HealthStatus.GREEN);
+    assertThat(sumMetadataBytes() / 12).isLessThan(12_000);
+    sizesByRpc.clear();
+    cluster.awaitLeader(ShardId.METADATA).kill();
+    cluster.createIndex("small", 1);
+    assertThat(sizesByRpc.get("metadata.publish").getMax()).isLessThan(5_000);
   }
 
   private List<String> listUnreadyNodes() {

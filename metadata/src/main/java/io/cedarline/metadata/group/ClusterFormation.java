@@ -1,4 +1,5 @@
 package io.cedarline.metadata.group;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -52,6 +53,8 @@ public final class ClusterFormation {
   private final Map<NodeId, String> storedAddresses = new ConcurrentHashMap<>();
   private final Set<NodeId> askedNodes = ConcurrentHashMap.newKeySet();
   private final JoinPolicy joinPolicy;
+  private final EncodedDelta.StateCache stateCache = new EncodedDelta.StateCache();
+  private final AtomicInteger discoveryCount = new AtomicInteger();
 
   public ClusterFormation(
       Transport transport, LocalState localState, Map<NodeId, String> seeds, UUID diskId) {
@@ -85,15 +88,17 @@ public final class ClusterFormation {
   }
 
   private CompletableFuture<ClusterState> acceptPublication(Update update) {
-    return update.deltas().stream().allMatch(joinPolicy::isAnnouncement)
-        ? localState.accept(update.deltas())
+    return update.listDeltas().stream().allMatch(joinPolicy::isAnnouncement)
+        ? localState.accept(update.listDeltas())
         : acceptUpdate(update);
   }
 
   private CompletableFuture<ClusterState> acceptUpdate(Update update) {
     boolean isFormed = localState.get().isFormed();
     return localState.accept(
-        update.deltas().stream().filter(delta -> isFormed || joinPolicy.mayJoin(delta)).toList());
+        update.listDeltas().stream()
+            .filter(delta -> isFormed || joinPolicy.mayJoin(delta))
+            .toList());
   }
 
   /** A seed's configured address stands until the seed registers with a different one. */
@@ -117,7 +122,7 @@ public final class ClusterFormation {
     return new Discovery(
         report.node(),
         state.isFormed() || !report.replicas().isEmpty(),
-        new Update(newer ? List.of(StateDelta.of(state)) : List.of()));
+        new Update(newer ? List.of(stateCache.encodeState(state)) : List.of()));
   }
 
   /**
@@ -130,7 +135,14 @@ public final class ClusterFormation {
     List<NodeId> members = route == null ? List.of() : route.getNodes();
     boolean hasOtherMembers = !members.stream().allMatch(transport.getLocalNode()::equals);
     peers.addAll(hasOtherMembers ? members : transport.listKnownNodes());
-    fetchState(peers);
+    peers.remove(transport.getLocalNode());
+    if (hasOtherMembers && EncodedDelta.isLargeState(localState.get())) {
+      // Each peer would send the whole state, so they take turns.
+      int turn = transport.getLocalNode().name().hashCode() + discoveryCount.incrementAndGet();
+      fetchState(List.of(List.copyOf(peers).get(Math.floorMod(turn, peers.size()))));
+    } else {
+      fetchState(peers);
+    }
   }
 
   /**
@@ -229,7 +241,7 @@ public final class ClusterFormation {
   }
 
   private CompletableFuture<StateVersion> announceToSeed(NodeId seed, ClusterState state) {
-    Update update = new Update(List.of(StateDelta.of(state)));
+    Update update = new Update(List.of(stateCache.encodeState(state)));
     return requireAnswer(
             seed, transport.request(seed, MetadataProtocol.PUBLISH, update, DISCOVERY_TIMEOUT))
         .thenApply(
@@ -284,7 +296,7 @@ public final class ClusterFormation {
       return completedFuture(localState.get());
     }
     List<StateDelta> states =
-        answers.stream().flatMap(answer -> answer.update().deltas().stream()).toList();
+        answers.stream().flatMap(answer -> answer.update().listDeltas().stream()).toList();
     if (!states.isEmpty()) {
       StateDelta selected =
           states.stream()

@@ -17,6 +17,10 @@ public final class HeartbeatSender {
   private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
   private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
   private static final int STEPS_PER_HEARTBEAT = 5;
+
+  /** Limits the early heartbeats of all nodes together to 400 a second. */
+  private static final int NODES_PER_STEP = 40;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final EventLoop loop;
@@ -56,7 +60,11 @@ public final class HeartbeatSender {
       return;
     }
     idleStepCount++;
-    if (!reportChanged.getAndSet(false) && idleStepCount < STEPS_PER_HEARTBEAT) {
+    int minStepCount =
+        Math.min(
+            STEPS_PER_HEARTBEAT, Math.ceilDiv(client.getState().nodes().size(), NODES_PER_STEP));
+    if (idleStepCount < minStepCount
+        || (!reportChanged.getAndSet(false) && idleStepCount < STEPS_PER_HEARTBEAT)) {
       loop.schedule(STEP_INTERVAL, this::runStep);
       return;
     }

@@ -45,7 +45,7 @@ public final class LocalState {
   private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
 
   private volatile ClusterState visibleState;
-  private ClusterState latestState;
+  private volatile ClusterState latestState;
   private List<CompletableFuture<ClusterState>> waiters = new ArrayList<>();
   private boolean writing;
   private boolean started;
@@ -122,6 +122,13 @@ public final class LocalState {
   /** Any thread. */
   public ClusterState get() {
     return visibleState;
+  }
+
+  /**
+   * Any thread. Includes the versions that are not on disk yet, for which {@link #accept} waits.
+   */
+  ClusterState getReceived() {
+    return latestState;
   }
 
   /** Any thread. Listeners run only after {@link #startListeners}. */

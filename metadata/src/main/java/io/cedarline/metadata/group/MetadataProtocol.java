@@ -24,7 +24,11 @@ final class MetadataProtocol {
   }
 
   /** Brings the receiver from the version that it named to the sender's. */
-  record Update(List<StateDelta> deltas) {}
+  record Update(List<EncodedDelta> deltas) {
+    List<StateDelta> listDeltas() {
+      return deltas.stream().map(EncodedDelta::getDelta).toList();
+    }
+  }
 
   record Heartbeat(StateVersion known, NodeReport report) {}
 

@@ -168,7 +168,8 @@ public final class RoutedMetadataClient implements MetadataClient {
   private CompletableFuture<Update> sendDelta(
       ReportDelta report, @Nullable ReportDelta base, Deadline deadline) {
     var heartbeat =
-        new MetadataProtocol.DeltaHeartbeat(StateVersion.of(getState()), report.subtract(base));
+        new MetadataProtocol.DeltaHeartbeat(
+            StateVersion.of(localState.getReceived()), report.subtract(base));
     return callLeader(MetadataProtocol.DELTA_HEARTBEAT, heartbeat, deadline.getRemaining(), false)
         .whenComplete((_, failure) -> baseReport = failure == null ? report : null)
         .exceptionallyCompose(
@@ -179,7 +180,7 @@ public final class RoutedMetadataClient implements MetadataClient {
   }
 
   private CompletableFuture<ClusterState> storeUpdate(Update update) {
-    return localState.accept(update.deltas());
+    return localState.accept(update.listDeltas());
   }
 
   private <Q, R> CompletableFuture<R> callLeader(

@@ -6,6 +6,7 @@ import io.cedarline.metadata.routing.Deadline;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.NodeInfo;
 import io.cedarline.metadata.state.NodeMetadata;
+import io.cedarline.metadata.state.NodeRole;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -69,8 +70,12 @@ final class SlowNodeDetector {
       ClusterState state, Collection<NodeReport> reports) {
     Map<NodeId, NodeDelays> delaysByNode = new HashMap<>();
     for (NodeReport report : reports) {
-      if (report.delays() != null) {
-        delaysByNode.put(report.node().id(), report.delays());
+      NodeDelays delays = report.delays();
+      if (delays != null) {
+        // A dedicated manager's only load is the leadership, and a transfer would add to it.
+        boolean isDedicated = report.node().listRoles().equals(List.of(NodeRole.CLUSTER_MANAGER));
+        delaysByNode.put(
+            report.node().id(), isDedicated ? new NodeDelays(0, delays.syncMicros()) : delays);
       }
     }
     Map<NodeId, String> reasons = new HashMap<>();

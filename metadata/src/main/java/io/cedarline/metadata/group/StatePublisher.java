@@ -5,7 +5,6 @@ import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.metadata.group.MetadataProtocol.Update;
 import io.cedarline.metadata.state.ClusterState;
-import io.cedarline.metadata.state.NodeMetadata;
 import io.cedarline.metadata.state.StateDelta;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,8 +26,12 @@ final class StatePublisher {
   private final ClusterFormation formation;
   private final EventLoop loop;
   private final Supplier<ClusterState> stateSupplier;
-  private final Deque<StateDelta> recentDeltas = new ArrayDeque<>();
+  private final Deque<EncodedDelta> recentDeltas = new ArrayDeque<>();
   private final Map<NodeId, Long> nodeVersions = new HashMap<>();
+  private final EncodedDelta.StateCache stateCache = new EncodedDelta.StateCache();
+
+  /** The version of each node's last large update that is not answered yet. */
+  private final Map<NodeId, Long> inFlightVersions = new HashMap<>();
 
   StatePublisher(
       Transport transport,
@@ -51,11 +54,13 @@ final class StatePublisher {
     if (knownVersion >= state.version()) {
       return new Update(List.of());
     }
-    if (recentDeltas.isEmpty() || recentDeltas.getFirst().baseVersion() > knownVersion) {
-      return new Update(List.of(StateDelta.of(state)));
+    if (recentDeltas.isEmpty() || recentDeltas.getFirst().getDelta().baseVersion() > knownVersion) {
+      return new Update(List.of(stateCache.encodeState(state)));
     }
     return new Update(
-        recentDeltas.stream().filter(delta -> delta.version() > knownVersion).toList());
+        recentDeltas.stream()
+            .filter(encoded -> encoded.getDelta().version() > knownVersion)
+            .toList());
   }
 
   /**
@@ -64,34 +69,63 @@ final class StatePublisher {
    */
   CompletableFuture<Void> publish(StateDelta delta, Predicate<NodeId> isReporting) {
     formation.registerAddresses(stateSupplier.get());
-    recentDeltas.addLast(delta);
+    recentDeltas.addLast(new EncodedDelta(delta));
     if (recentDeltas.size() > MAX_DELTA_COUNT) {
       recentDeltas.removeFirst();
     }
     return CompletableFuture.allOf(
         stateSupplier.get().nodes().values().stream()
             .filter(node -> node.live() || isReporting.test(node.id()))
-            .map(this::sendUpdate)
+            .map(node -> publishToNode(node.id(), delta))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Void> sendUpdate(NodeMetadata node) {
-    long version = stateSupplier.get().version();
+  private CompletableFuture<Void> publishToNode(NodeId node, StateDelta delta) {
     CompletableFuture<Void> settled = new CompletableFuture<>();
     // A request can fail at once while the node keeps serving under its lease.
     EventLoop.Timer leaseEnd = loop.schedule(StateLease.DURATION, () -> settled.complete(null));
-    Update update = createUpdate(nodeVersions.getOrDefault(node.id(), 0L));
-    transport
-        .request(node.id(), MetadataProtocol.PUBLISH, update, StateLease.DURATION)
-        .thenAcceptAsync(
-            stored -> {
-              recordVersion(node.id(), stored.version());
-              if (stored.version() >= version) {
+    long reportedVersion = nodeVersions.getOrDefault(node, 0L);
+    long assumedVersion = Math.max(reportedVersion, estimateVersion(node, delta));
+    sendUpdate(node, assumedVersion)
+        .thenCompose(
+            storedVersion ->
+                storedVersion < delta.version() && assumedVersion > reportedVersion
+                    ? sendUpdate(node, storedVersion)
+                    : CompletableFuture.completedFuture(storedVersion))
+        .thenAccept(
+            storedVersion -> {
+              if (storedVersion >= delta.version()) {
                 leaseEnd.cancel();
                 settled.complete(null);
               }
-            },
-            loop);
+            });
     return settled;
+  }
+
+  /** Is optimistic where that saves a large update. A wrong estimate costs one more request. */
+  private long estimateVersion(NodeId node, StateDelta delta) {
+    return !nodeVersions.containsKey(node) && EncodedDelta.isLargeState(stateSupplier.get())
+        ? delta.baseVersion()
+        : inFlightVersions.getOrDefault(node, 0L);
+  }
+
+  /** Completes on the loop, with the version that the node has stored. */
+  private CompletableFuture<Long> sendUpdate(NodeId node, long knownVersion) {
+    long version = stateSupplier.get().version();
+    Update update = createUpdate(knownVersion);
+    if (update.deltas().stream().anyMatch(EncodedDelta::isLarge)) {
+      inFlightVersions.put(node, version);
+    }
+    return transport
+        .request(node, MetadataProtocol.PUBLISH, update, StateLease.DURATION)
+        .whenCompleteAsync(
+            (stored, failure) -> {
+              inFlightVersions.remove(node, version);
+              if (failure == null) {
+                recordVersion(node, stored.version());
+              }
+            },
+            loop)
+        .thenApply(MetadataProtocol.StateVersion::version);
   }
 }

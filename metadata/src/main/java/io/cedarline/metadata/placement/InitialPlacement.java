@@ -32,6 +32,7 @@ public final class InitialPlacement {
   /** A node with its counts: of the new index, and of all earlier ones. */
   private static final class Slot {
     private final NodeMetadata node;
+    private int indexInRow;
     private int replicaCount;
     private int leaderCount;
     private int existingReplicaCount;
@@ -43,6 +44,12 @@ public final class InitialPlacement {
   }
 
   private record Row(int number, List<Slot> slots) {
+    Row {
+      for (int i = 0; i < slots.size(); i++) {
+        slots.get(i).indexInRow = i;
+      }
+    }
+
     double getReplicasPerNode() {
       return slots.stream().mapToInt(slot -> slot.replicaCount).average().orElseThrow();
     }
@@ -63,8 +70,7 @@ public final class InitialPlacement {
           .min(
               byTurn.thenComparingInt(
                   slot ->
-                      Math.floorMod(
-                          slots.indexOf(slot) - number * slot.replicaCount, slots.size())))
+                      Math.floorMod(slot.indexInRow - number * slot.replicaCount, slots.size())))
           .orElseThrow();
     }
   }

@@ -251,6 +251,10 @@ public final class LeaderDirectory {
         ErrorType.INDEX_NOT_FOUND, "the index with UUID [" + indexUuid + "] was deleted");
   }
 
+  int countNodes() {
+    return stateSupplier.get().nodes().size();
+  }
+
   Transport getTransport() {
     return transport;
   }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class LeaderTracker {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(40);
 
+  /** All nodes probe the metadata group at once. Each member then gets 500 probes a second. */
+  private static final Duration METADATA_PROBE_INTERVAL_PER_NODE = Duration.ofMillis(2);
+
   /** The rounds of probes, 10 s in all, that follow {@link #probeInBackground}. */
   private static final int BACKGROUND_ROUND_COUNT = 250;
 
@@ -201,12 +204,19 @@ final class LeaderTracker {
         }
       }
     }
-    directory.getTimers().schedule(PROBE_INTERVAL, this::finishRound);
+    directory.getTimers().schedule(computeProbeInterval(), this::finishRound);
     for (NodeId node : targets) {
       directory
           .probe(node, shardId)
           .whenComplete((reply, _) -> handleProbeReply(node, node.equals(believedLeader), reply));
     }
+  }
+
+  private Duration computeProbeInterval() {
+    Duration scaled = METADATA_PROBE_INTERVAL_PER_NODE.multipliedBy(directory.countNodes());
+    return shardId.equals(ShardId.METADATA) && scaled.compareTo(PROBE_INTERVAL) > 0
+        ? scaled
+        : PROBE_INTERVAL;
   }
 
   private void handleProbeReply(NodeId node, boolean wasLeader, @Nullable Reply<Empty> reply) {

@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The difference between two cluster states. It maps to JSON, and is the only stored and
@@ -124,6 +126,40 @@ public record StateDelta(
         nodes,
         new Changes<>(migratedIndices, indices.removals),
         routes,
+        aliases,
+        consumers,
+        tasks,
+        credentials,
+        deletedIndices,
+        fenceVersions,
+        pendingFences,
+        writeHistories);
+  }
+
+  /**
+   * Returns an equivalent delta that compresses better, because routes with the same nodes are
+   * adjacent.
+   */
+  public StateDelta sortRoutesByNodes() {
+    List<Put<ShardId, ShardRoute>> puts =
+        routes.puts.stream()
+            .collect(
+                Collectors.groupingBy(
+                    put -> new TreeSet<>(put.value.getVoterNodes()).toString(),
+                    TreeMap::new,
+                    Collectors.toList()))
+            .values()
+            .stream()
+            .flatMap(List::stream)
+            .toList();
+    return new StateDelta(
+        clusterUuid,
+        baseVersion,
+        version,
+        featureLevel,
+        nodes,
+        indices,
+        new Changes<>(puts, routes.removals),
         aliases,
         consumers,
         tasks,

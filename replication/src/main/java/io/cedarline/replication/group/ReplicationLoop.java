@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.IntSupplier;
 
 /**
  * Runs the replicas of one event loop in turns. A turn follows all inputs that were queued before
@@ -16,7 +17,11 @@ public final class ReplicationLoop {
   /** Bounds the time between two turns, so that a long replay cannot delay heartbeats. */
   private static final int MAX_APPLY_BYTES_PER_TURN = 512 << 10;
 
+  private static final int NODES_PER_METADATA_TICK = 64;
+  private static final int MAX_METADATA_TICK_FACTOR = 3;
+
   private final EventLoop eventLoop;
+  private final IntSupplier tickFactor;
   private final Outbox outbox;
   private final Outbox keepAliveOutbox;
   private final Duration tickInterval;
@@ -27,10 +32,27 @@ public final class ReplicationLoop {
   private boolean tickScheduled;
 
   public ReplicationLoop(NodeContext context, String name) {
+    this(context, name, () -> 1);
+  }
+
+  private ReplicationLoop(NodeContext context, String name, IntSupplier tickFactor) {
+    this.tickFactor = tickFactor;
     eventLoop = context.runtime().createEventLoop(name);
     outbox = new Outbox(context, MessageBatch.RPC);
     keepAliveOutbox = new Outbox(context, MessageBatch.KEEP_ALIVE_RPC);
     tickInterval = context.settings().tickInterval();
+  }
+
+  /** Its timeouts grow with the cluster, as do its entries and the cost of a needless election. */
+  public static ReplicationLoop createForMetadata(NodeContext context) {
+    return new ReplicationLoop(
+        context,
+        "replication-metadata",
+        () ->
+            Math.clamp(
+                Math.ceilDiv(context.transport().listKnownNodes().size(), NODES_PER_METADATA_TICK),
+                1,
+                MAX_METADATA_TICK_FACTOR));
   }
 
   public EventLoop getEventLoop() {
@@ -78,7 +100,7 @@ public final class ReplicationLoop {
   private void scheduleTick() {
     if (!tickScheduled && !replicas.isEmpty()) {
       tickScheduled = true;
-      eventLoop.schedule(tickInterval, this::runTick);
+      eventLoop.schedule(tickInterval.multipliedBy(tickFactor.getAsInt()), this::runTick);
     }
   }
 

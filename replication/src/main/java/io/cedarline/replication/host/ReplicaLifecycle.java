@@ -83,7 +83,7 @@ final class ReplicaLifecycle implements ReplicaListener {
     this.router = router;
     this.factories = factories;
     background = context.runtime().getExecutor(WorkerPool.BACKGROUND);
-    metadataLoop = new ReplicationLoop(context, "replication-metadata");
+    metadataLoop = ReplicationLoop.createForMetadata(context);
     for (int i = 0; i < context.settings().loopCount(); i++) {
       shardLoops.add(new ReplicationLoop(context, "replication-" + i));
     }
