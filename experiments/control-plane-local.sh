@@ -33,5 +33,5 @@ mapfile -t urls < <(seq -f http://127.0.0.1:%g "$port" $((port + last_node)))
 measure="$(dirname "$0")/control-plane.py"
 timeout 90 "$measure" create --shards "$2" "${urls[@]}" 2>&1 | tail -4 &&
   timeout 80 "$measure" idle --seconds 10 "${urls[@]}" 2>&1 | tail -9 &&
-  timeout 50 "$measure" failover --seconds 10 --kill-command "kill -9 \$(cat $directory/{}.pid)" "${urls[@]}" 2>&1 | tail -4
-echo "metadata terms led: $(cat "$directory"/n[012].log | grep -c 'leading the metadata group')"
+  timeout 50 "$measure" failover --seconds 10 --kill-command "date -u +killed:%T.%3N; kill -9 \$(cat $directory/{}.pid)" "${urls[@]}" 2>&1 | tail -5
+grep -h 'leading the metadata group' "$directory"/n[012].log | sort | tail -2

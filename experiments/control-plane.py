@@ -104,7 +104,7 @@ def measure_idle_cluster(options: argparse.Namespace) -> None:
 
 
 def time_reads(index_url: str, seconds: int) -> None:
-    """Reading the mappings needs a metadata leader."""
+    """Reading the mappings waits for a metadata leader once the node's lease of 2 s has ended."""
     times = [time.monotonic()]
     while time.monotonic() < times[0] + seconds:
         with suppress(OSError):
