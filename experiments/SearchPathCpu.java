@@ -12,9 +12,10 @@ import io.cedarline.tools.workload.Workload;
  *
  * Usage: java SERVER_OPTIONS -cp CEDARLINE_CLASSPATH SearchPathCpu.java DIRECTORY BASE_PORT COPIES
  *
+ * The nodes reserve 19 GB in DIRECTORY.
  * Each line of the standard input starts an open-loop phase: SECONDS RATE COORDINATOR_COUNT. The
- * searches are those of `marketplace` that fill a page. Result caches are off, and each answer must
- * equal one from before the phase; those of the first phase differ if the index gets its first
+ * searches are those of `marketplace` that fill a page. Result caches are off, and all hits must
+ * equal those from before the phase; those of the first phase differ if the index gets its first
  * epoch of statistics meanwhile. Nearly all sources come from the fetch cache.
  */
 
@@ -98,8 +99,13 @@ List<byte[]> selectBodies() {
 }
 
 String findHits(byte[] body) {
-  String response = sendUntilSuccess(0, "POST /listings/_search", body);
-  return response.substring(response.indexOf("\"hits\""));
+  return extractHits(sendUntilSuccess(0, "POST /listings/_search", body));
+}
+
+/** Omits the aggregations, whose approximate counts depend on the replicas. */
+String extractHits(String response) {
+  int end = response.indexOf("\"aggregations\"");
+  return response.substring(response.indexOf("\"hits\""), end < 0 ? response.length() : end);
 }
 
 void runPhase(List<Search> searches, int seconds, int rate, int coordinatorCount) throws Exception {
@@ -123,7 +129,7 @@ void runPhase(List<Search> searches, int seconds, int rate, int coordinatorCount
         () -> {
           try {
             String response = sendRequest(node, "POST /listings/_search", search.body);
-            if (!response.endsWith(search.expectedHits) && differentCount.getAndIncrement() == 0) {
+            if (!extractHits(response).equals(search.expectedHits) && differentCount.getAndIncrement() == 0) {
               System.err.println("expected " + search.expectedHits + "\nbut got " + response);
             }
           } catch (IOException _) {

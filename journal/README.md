@@ -114,6 +114,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [runbook-drills](runbook-drills.md) | Trying the runbook |
 | [search-admission](search-admission.md) | Shedding searches at their coordinator |
 | [search-comparison](search-comparison.md) | Comparing searches with OpenSearch |
+| [search-coordination-cost](search-coordination-cost.md) | Shared plans, and cheaper messages |
 | [search-fan-out](search-fan-out.md) | Search fan-out |
 | [search-features](search-features.md) | Collapse, highlighting, and what the storefront features cost |
 | [search-hazards](search-hazards.md) | Hazards of search under default settings |

@@ -7,8 +7,11 @@ import io.cedarline.common.runtime.WorkerPool;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,27 @@ class SearchBalancingTest {
         failureCount,
         latencies.get(latencies.size() * 99 / 100),
         (double) (cluster.sumCounter(NodeCounter.SEARCH_QUERIES) - queryCount) / latencies.size());
+  }
+
+  @Test
+  void concurrentSearchesReplaceAPausedNodeByTheSameNodes() {
+    SearchNode paused = cluster.nodes.getLast();
+    paused.runtime.pause();
+    offerLoad(0.2, 1);
+    cluster.scheduler.runFor(Duration.ofMillis(500));
+    Set<SearchNode> askedNodes = new HashSet<>();
+    cluster.nodes.forEach(node -> node.queryListener = () -> askedNodes.add(node));
+
+    SearchNode coordinator = cluster.nodes.get(cluster.nodes.size() - 2);
+    IntStream.range(0, 30)
+        .mapToObj(rank -> "{'query':{'term':{'rank':%d}},'sort':'rank'}".formatted(rank))
+        .map(body -> cluster.startSearch(coordinator, body, UNCACHED))
+        .toList()
+        .forEach(cluster.scheduler::awaitResult);
+    paused.runtime.resume();
+
+    // Each of the paused node's two shards needs one other node.
+    assertThat(askedNodes).hasSizeBetween(ROW_SIZE, ROW_SIZE + 1);
   }
 
   @Test
