@@ -68,3 +68,23 @@ A heap histogram of 130,000 entries showed about 1,100 bytes of objects for each
 - Caffeine counts a write as a use, so each update made its result look popular. The weight is now written only when it has grown.
 - Clients could send the internal query `_scored_ids`. Only a search that a coordinator has derived may now have it.
 - The estimate of a query's overhead was 100 µs. The 16 machines show 200.
+
+## Planted bugs
+
+Nine were planted together, and the test written for each failed: a spare hit past a truncated answer, no limit on growth, a `multi_match` that outlasts a
+new field, a facet that outlasts an edit of its field, no clock period, no longer wait for a burst, an exclusive range in the matcher, a restart that
+forgets an epoch's transition, and `_scored_ids` from a client. The simulator now compares a cached sum with its hits, and caught the facet in seed 6.
+
+## Measurements of the mixes
+
+**The limit of 5% on `personalised` is still not shown, and `drifting` and `storefront` have no valid figure.**
+
+| `experiments/search-cpu.py`, four nodes | `off` | `auto` |
+|---|---|---|
+| `marketplace`, 300,000 listings, 2,000 searches and 200 edits a second, 150 s of warm-up, four shared cores, one run each | 819 µs, 7% hits | Before these changes 705 µs, 34.5%. With them, but before the faster matcher, 715 µs, 34.9%. |
+| Four mixes at once on 32 idle cores, three runs each | No result within a timeout of 98 s | The same |
+| `personalised`, two clusters on four shared cores, C1 only | 6,429 µs; 79% failed | 6,123 µs; 77% failed |
+| `drifting`, in the same way | 4,148 µs; 70% failed | 4,132 µs; 68% failed |
+
+So these changes gain nothing in a run of three minutes with few edits. They aim at long runs with many. The last two rows were overloaded and show nothing.
+Eight JVMs on four cores repeated a mistake of the earlier entry.
