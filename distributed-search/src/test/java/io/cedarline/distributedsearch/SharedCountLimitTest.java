@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SharedCountLimitTest {
   private static final SearchOptions UNCACHED = new SearchOptions(null, false, false, () -> false);
   private static final int NODE_COUNT = 8;
+  private static final int SHARD_COUNT = 2 * NODE_COUNT;
   private static final int DOCUMENT_COUNT = 800;
 
   private SearchCluster cluster;
@@ -30,7 +31,7 @@ class SharedCountLimitTest {
             1,
             NODE_COUNT,
             directory,
-            new SearchCluster.Contents(NODE_COUNT, DOCUMENT_COUNT, SearchCluster::formatSource));
+            new SearchCluster.Contents(SHARD_COUNT, DOCUMENT_COUNT, SearchCluster::formatSource));
     for (int i = 0; i < 2 * RequestRates.MIN_BUSY_RATE; i++) {
       cluster.startSearch(cluster.nodes.getFirst(), "{'size':0}", UNCACHED);
     }
