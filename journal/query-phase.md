@@ -46,8 +46,8 @@ All changes together, in pairs of simultaneous runs. The later build also has ot
 
 | | Before | After |
 |---|---|---|
-| `marketplace` | 95, 87 | 76, 72 |
-| `personalised` | 216, 209 | 147, 144 |
+| `marketplace` | 95, 87, 84 | 76, 72, 68 |
+| `personalised` | 216, 209, 194 | 147, 144, 131 |
 
 ## Designs
 
