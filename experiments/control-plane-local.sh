@@ -28,10 +28,10 @@ for node in $(seq 3 $last_node); do
     "-Xmx256m -XX:-UseG1GC -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" "--$uuid"
   sleep 0.15
 done
-sleep 15
 mapfile -t urls < <(seq -f http://127.0.0.1:%g "$port" $((port + last_node)))
+curl --silent --output /dev/null --retry 90 --retry-delay 1 --retry-connrefused "${urls[-1]}"
 measure="$(dirname "$0")/control-plane.py"
-timeout 90 "$measure" create --shards "$2" "${urls[@]}" 2>&1 | tail -4 &&
+timeout 180 "$measure" create --shards "$2" "${urls[@]}" 2>&1 | tail -4 &&
   timeout 80 "$measure" idle --seconds 10 "${urls[@]}" 2>&1 | tail -9 &&
   timeout 50 "$measure" failover --seconds 10 --kill-command "date -u +killed:%T.%3N; kill -9 \$(cat $directory/{}.pid)" "${urls[@]}" 2>&1 | tail -5
 grep -h 'leading the metadata group' "$directory"/n[012].log | sort | tail -2
