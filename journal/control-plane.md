@@ -65,6 +65,7 @@ The second option fails because rows of 67 and 66 nodes drift against each other
 | Both | 101 |
 
 With all three changes and 60 replicas on each node, `IdleTrafficTest` counts 272 messages and 79 KB a second at 48 nodes, and **330 messages and 80 KB at 200, against 1,718 before**.
+With three replicas on each node, the mean is 96 messages and 6,030 bytes at 1,000 nodes, and 101 and 6,195 at 48. That run had `-Xmx12g -XX:+UseStringDeduplication -XX:+UseCompactObjectHeaders`.
 
 ## The stored state
 
@@ -80,3 +81,21 @@ The weight of 500 writes a second is an estimate, and no cluster was measured wi
 
 On twelve local nodes, a change of a setting waited 3.8 s after the metadata leader was killed, although the election is quick. The new leader waits 2 s for the dead node's lease
 in each publication, until it marks the node as down. Waiting only once would take about 2.4 s, but would shorten the protection of a node that was paused during the election. It was not built.
+
+## A collapse on 200 machines
+
+On 200 machines of one core, the first index of 1,024 shards caused 16 metadata terms within a minute, and then over seven minutes without a leader. The managers spent 53% of their CPU time
+encoding responses whose callers had timed out. The simulator counts no CPU time, and had shown 90 ms. The code had these feedback loops; the rates are computed.
+
+| Loop | Change |
+|---|---|
+| Each publication, heartbeat response and discovery encoded up to 1 MB again, for each node | `EncodedDelta` encodes and compresses it once. |
+| A delta was repeated until it was on the node's disk, and a new leader sent unknown nodes the whole state | Heartbeats name the received version. The leader assumes that a large update arrives, and repeats it if the answer says otherwise. |
+| After each failed heartbeat, a node asked all three seeds for the state | It asks one. |
+| Waiting nodes sent each manager up to 5,000 probes a second, and the leader 2,000 reports | 500 and 400. |
+| Encoding or applying one large entry can outlast the election timeout | The metadata group's timeouts grow up to threefold. |
+| The busy leader was marked as slow, and its successor needed all reports again | Only the disk can mark a dedicated manager. |
+
+`experiments/control-plane-local.sh 160 3072` gave three managers a core each, and let 157 nodes share 29 AMD EPYC cores without the optimising compiler. In both runs with all changes, **the first leader kept term 1**.
+Two indices of 1,024 shards were acknowledged after 12 to 22 s, and green after 24 to 68 s. The third was not green when the script gave up, after 90 and 180 s in all. The machine was overloaded, with a load average of 340,
+so these runs say nothing about the goals' times. The earlier build was in term 3 while its nodes still started, and the script then failed before any creation. The changes were not measured singly.

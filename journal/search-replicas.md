@@ -68,8 +68,12 @@ Each run measured four groups first, and then removed groups, so the smaller clu
 |---|---|---|---|
 | Searches a second; three runs with one driver thread | 8,727; 7,431; 6,530 | 13,124; 11,280; 9,825 | 14,330; 14,432; 11,617 |
 | Their edit p99 without searches, ms | 10.0; 10.8; 14.9 | 9.8; 10.8; 12.2 | 12.5; 11.7; 13.3 |
+| Searches a second; one run of a later build with six driver threads | 8,696 | 14,259 | 15,568 |
+| Its busy cores; with edits alone | 6.8; 2.9 | 10.1; 3.2 | 20.4; 3.9 |
 
-Those runs gave 1.5 times and 1.6 to 1.9 times the searches. By mistake they had the driver's default of one thread for six cores, which probably limited them.
+**The goals of 1.9 and 3.6 times were missed: two groups served 1.5 to 1.6 times the searches, and four served 1.6 to 1.9 times.** I blamed the driver's single thread, and the fourth run showed that this was wrong.
+In it, a search took 0.45, 0.48 and 1.06 ms of CPU with one, two and four groups, the JIT compiler included. The cause was not found. The four groups had had only 50 s of searches, so compilation is one suspect;
+overflow to cold voters is another. The next run should warm up for five minutes, measure four groups last, and profile them. Edit p99 under saturation was 29 to 33 ms with one group, and 54 to 95 ms with four, which also misses its goal.
 
 **All search nodes killed.** In one small run on a very busy machine (100,000 listings, one search node, 200 searches and 100 edits a second), no request failed.
 The slowest write took 288 ms in the 12 s after the kill, against 66 ms before, while the three voters saturated their two cores with the searches. The wiped node was green 15 s after its start.

@@ -25,3 +25,4 @@ for each node: parsing, planning, lookups of resident data and reading the threa
 
 The simulator counts messages, but not what 200 JVMs with their connections cost while idle, or how long they take to create 4,096 shards and to replace a
 metadata leader. One machine of 32 cores cannot give each a core. The smallest cluster that answers this has 200 machines of one core.
+The first run [lost its metadata leader](control-plane.md#a-collapse-on-200-machines).
