@@ -63,6 +63,22 @@ class StalenessChangeTest {
   }
 
   @Test
+  void synonymUpdateReturnsAfterTheFormerLeases() {
+    String settings =
+        """
+        {"analysis": {"filter": {"live": {"type": "synonym_graph", "updateable": true, "synonyms": ["%s"]}}}}
+        """;
+    UUID uuid = cluster.createIndex("words", "{\"settings\": " + settings.formatted("sofa, couch") + "}").uuid();
+    cluster.awaitStatus(HealthStatus.GREEN);
+    cluster.getNetwork().isolate(follower.getId());
+
+    cluster.await(
+        process.getIndices().updateSettings("words", SimulatedCluster.parseJson(settings.formatted("sofa, settee")), SimulatedCluster.TIMEOUT));
+
+    assertThat(follower.getProcess().getLocalShards().acquireViews(uuid, 1, HashRange.ALL)).isEmpty();
+  }
+
+  @Test
   void loweredBoundDelaysNoConsumerOrNewAlias() {
     isolateFollower();
     for (int attempt = 0; attempt < 2; attempt++) {

@@ -24,7 +24,7 @@ public record PendingFence(
     CREDENTIAL,
     /** A request changed the mappings or settings, or added an alias. */
     DEFINITION,
-    /** A request lowered the duration of search leases. */
+    /** A request lowered the duration of search leases, or changed synonyms. */
     MAX_STALENESS;
 
     public String getApiName() {

@@ -1,0 +1,6 @@
+# search-19: an isolated node searched with replaced synonyms
+
+A model tester cut one of three nodes off, and updated search-time synonyms. The update was acknowledged, and that node answered with the
+old rules for 2.2 s more. The update had the fence of any other setting, which does not wait for search leases, because no other setting
+changes an answer. It now has the fence of a lowered `max_staleness`, and is listed under that name while it is pending.
+`StalenessChangeTest.synonymUpdateReturnsAfterTheFormerLeases` tests it. No release had the bug.
