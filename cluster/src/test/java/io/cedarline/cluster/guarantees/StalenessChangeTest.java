@@ -68,14 +68,23 @@ class StalenessChangeTest {
         """
         {"analysis": {"filter": {"live": {"type": "synonym_graph", "updateable": true, "synonyms": ["%s"]}}}}
         """;
-    UUID uuid = cluster.createIndex("words", "{\"settings\": " + settings.formatted("sofa, couch") + "}").uuid();
+    UUID uuid =
+        cluster
+            .createIndex("words", "{\"settings\": " + settings.formatted("sofa, couch") + "}")
+            .uuid();
     cluster.awaitStatus(HealthStatus.GREEN);
     cluster.getNetwork().isolate(follower.getId());
 
     cluster.await(
-        process.getIndices().updateSettings("words", SimulatedCluster.parseJson(settings.formatted("sofa, settee")), SimulatedCluster.TIMEOUT));
+        process
+            .getIndices()
+            .updateSettings(
+                "words",
+                SimulatedCluster.parseJson(settings.formatted("sofa, settee")),
+                SimulatedCluster.TIMEOUT));
 
-    assertThat(follower.getProcess().getLocalShards().acquireViews(uuid, 1, HashRange.ALL)).isEmpty();
+    assertThat(follower.getProcess().getLocalShards().acquireViews(uuid, 1, HashRange.ALL))
+        .isEmpty();
   }
 
   @Test

@@ -211,11 +211,14 @@ public final class IndexSettings {
     return applyChanges(changes, IndexSettings::isDynamic);
   }
 
-  /** Returns whether {@code changes} names {@code index.search.max_staleness} or a parent of it. */
-  public static boolean changesMaxStaleness(JsonNode changes) {
+  /**
+   * Returns whether {@code changes} may change a setting that holds only after older search leases.
+   */
+  public static boolean affectsSearchLeases(JsonNode changes) {
     return changes.isObject()
         && SettingsTree.flatten(changes).keySet().stream()
-            .anyMatch(MAX_STALENESS.key()::startsWith);
+            .anyMatch(
+                key -> MAX_STALENESS.key().startsWith(key) || key.startsWith("index.analysis"));
   }
 
   /** Like {@link #update}, for a new generation: all but the shard count may change. */

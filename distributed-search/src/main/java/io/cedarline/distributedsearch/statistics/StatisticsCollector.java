@@ -5,11 +5,13 @@ import io.cedarline.common.codec.Codec;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
+import io.cedarline.common.transport.TransportException;
 import io.cedarline.distributedsearch.ViewSource;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.state.ClusterState;
@@ -112,7 +114,12 @@ final class StatisticsCollector {
         }
       }
     }
-    return response;
+    return response.exceptionallyCompose(
+        failure ->
+            CompletableFuture.failedFuture(
+                Futures.unwrap(failure) instanceof TransportException
+                    ? createUnavailableError(request)
+                    : failure));
   }
 
   private static CedarlineException createUnavailableError(Request request) {

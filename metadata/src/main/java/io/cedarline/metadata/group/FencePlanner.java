@@ -71,7 +71,7 @@ final class FencePlanner {
     if (isRequested && !next.definition().equals(index.definition())) {
       addChange(index.name(), PendingFence.Type.DEFINITION, index.name());
       if (next.computeLongestStaleness().compareTo(index.computeLongestStaleness()) < 0
- || !next.parseSettings().hasSameAnalysis(index.parseSettings())) {
+          || !next.parseSettings().hasSameAnalysis(index.parseSettings())) {
         addChange(index.name(), PendingFence.Type.MAX_STALENESS, index.name());
       }
     }

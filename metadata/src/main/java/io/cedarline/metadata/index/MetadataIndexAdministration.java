@@ -13,6 +13,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.RequestAge;
 import io.cedarline.metadata.fence.FenceWaiter;
@@ -171,7 +172,9 @@ public final class MetadataIndexAdministration implements IndexAdministration {
     options.rejectUnreadKeys();
     String mappingsJson = IndexSchema.normalizeMappings(settings, mappings);
     return new CreateIndex(
-        new IndexDefinition(name, metadata.generateUuid(), 1, 1, settings.toJson(), mappingsJson),
+        editor.requireSupported(
+            new IndexDefinition(
+                name, metadata.generateUuid(), 1, 1, settings.toJson(), mappingsJson)),
         aliases);
   }
 
@@ -219,7 +222,9 @@ public final class MetadataIndexAdministration implements IndexAdministration {
                 "cannot change the mappings of index [" + index.name() + "] during a rollover");
           }
           IndexDefinition active = index.definition();
-          return List.of(active.withMappings(IndexSchema.of(active).mergeMappings(mappings)));
+          return List.of(
+              editor.requireSupported(
+                  active.withMappings(IndexSchema.of(active).mergeMappings(mappings))));
         },
         false,
         timeout);
@@ -232,13 +237,19 @@ public final class MetadataIndexAdministration implements IndexAdministration {
         expression,
         index ->
             index.getDefinitions().stream().map(each -> applySettings(each, settings)).toList(),
-        IndexSettings.changesMaxStaleness(settings),
+        IndexSettings.affectsSearchLeases(settings),
         timeout);
   }
 
   private IndexDefinition applySettings(IndexDefinition definition, ObjectNode changes) {
     IndexSettings updated = IndexSettings.fromJson(definition.settingsJson()).update(changes);
     updated.checkFeatureLevel(metadata.getState().featureLevel());
+    if (metadata.getState().featureLevel() < FeatureLevel.THIRD
+        && !updated.hasSameAnalysis(IndexSettings.fromJson(definition.settingsJson()))) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "an update of [synonyms] requires feature level " + FeatureLevel.THIRD);
+    }
     SynonymUpdates.validateUpdate(IndexSchema.of(definition), updated);
     IndexDefinition next = definition.withSettings(updated.toJson());
     // Merging nothing checks the mappings against the new limits and expiry field.

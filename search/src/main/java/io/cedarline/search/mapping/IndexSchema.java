@@ -43,7 +43,7 @@ public final class IndexSchema {
       new ErrorType(400, "invalid_index_definition_exception");
 
   private static final Set<String> THIRD_LEVEL_TYPES =
-      Set.of("percolator", "completion", MappingParser.SEARCH_AS_YOU_TYPE);
+      Set.of("knn_vector", "percolator", "completion", MappingParser.SEARCH_AS_YOU_TYPE);
 
   /** Keeps even the largest schema cacheable, because every write looks it up. */
   private static final int MAX_SCHEMA_WEIGHT = 8 << 20;
@@ -195,18 +195,25 @@ public final class IndexSchema {
     return new DefinitionValidator(this).validateMappings(settings, canonicalMappings);
   }
 
-  /** Returns this schema, but with the fields of {@code earlier} as that version defines them. */
+  /**
+   * Returns this schema, but with the fields and synonyms of {@code earlier} as that version
+   * defines them.
+   */
   public IndexSchema keepFieldsOf(IndexSchema earlier) {
     if (defect != null || earlier.defect != null) {
       return earlier;
     }
+    ObjectNode earlierAnalysis =
+        Json.MAPPER.createObjectNode().set("analysis", earlier.settings.getAnalysis());
     return of(
         new IndexDefinition(
             definition.name(),
             definition.uuid(),
             definition.version(),
             definition.generation(),
-            definition.settingsJson(),
+            settings.hasSameAnalysis(earlier.settings)
+                ? definition.settingsJson()
+                : settings.updateForRollover(earlierAnalysis).toJson(),
             MappingOverlay.addMissingFields(earlier.parseMappingsJson(), parseMappingsJson())
                 .toString()));
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,5 +88,24 @@ class MappingOverlayTest {
     assertThat(SCHEMA.keepFieldsOf(earlier).getDefinition().mappingsJson())
         .contains("price", "german")
         .doesNotContain("search_analyzer");
+  }
+
+  @Test
+  void keepsTheEarlierSynonyms() {
+    IndexSchema earlier = createSynonymSchema("seat => chair");
+
+    IndexSchema overlay = createSynonymSchema("seat => sofa").keepFieldsOf(earlier);
+
+    assertThat(overlay.getSettings().getAnalysis()).isEqualTo(earlier.getSettings().getAnalysis());
+  }
+
+  private static IndexSchema createSynonymSchema(String rule) {
+    String settings =
+        "{'analysis':{'filter':{'rules':{'type':'synonym_graph','synonyms':['%s']}}}}"
+            .formatted(rule);
+    return IndexSchema.of(
+        SCHEMA
+            .getDefinition()
+            .withSettings(IndexSettings.parse(TestSchemas.parseJson(settings)).toJson()));
   }
 }
