@@ -3,7 +3,6 @@ package io.cedarline.search.matching;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.search.compile.CompileContext;
-import io.cedarline.search.compile.DeterministicSearcher;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.query.QueryNode;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.apache.lucene.index.NoMergeScheduler;
 import org.apache.lucene.index.memory.MemoryIndex;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.store.ByteBuffersDirectory;
 
 /**
@@ -39,17 +39,23 @@ final class LuceneVerifier {
   private final List<ObjectNode> sources;
   private final AnalyzedDocument[] documents;
   private final Map<Integer, IndexSearcher> searchersBySlot = new HashMap<>();
+  private final FuzzyCandidates fuzzyCandidates;
 
   LuceneVerifier(CompileContext context, List<ObjectNode> sources, AnalyzedDocument[] documents) {
     this.context = context;
     this.sources = sources;
     this.documents = documents;
+    fuzzyCandidates = new FuzzyCandidates(documents, context.budget());
   }
 
   IntPredicate createSlotTest(QueryNode node) {
     PlaceholderSearcher placeholder = new PlaceholderSearcher();
     Query shared = SavedQuery.compileForSearcher(context.schema(), node, placeholder);
+    FixedBitSet candidates = fuzzyCandidates.findSlots(shared);
     return slot -> {
+      if (!candidates.get(slot)) {
+        return false;
+      }
       Cancellation.throwIfCancelled();
       try {
         IndexSearcher searcher = getSearcher(slot);
@@ -68,7 +74,7 @@ final class LuceneVerifier {
     IndexSearcher searcher = searchersBySlot.get(slot);
     if (searcher == null) {
       context.budget().addPercolatedBytes(estimateIndexBytes(documents[slot]));
-      searcher = new DeterministicSearcher(indexSource(sources.get(slot)), null);
+      searcher = new SlotSearcher(indexSource(sources.get(slot)));
       searcher.setQueryCache(null);
       searchersBySlot.put(slot, searcher);
     }

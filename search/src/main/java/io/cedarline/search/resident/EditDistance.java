@@ -44,7 +44,11 @@ public final class EditDistance {
   }
 
   public boolean matchesTerm(BytesRef term) {
-    return TermSignature.mayBeWithin(signature, TermSignature.compute(term), maxEdits)
+    return matchesTerm(term, TermSignature.compute(term));
+  }
+
+  public boolean matchesTerm(BytesRef term, long termSignature) {
+    return TermSignature.mayBeWithin(signature, termSignature, maxEdits)
         && !Float.isNaN(computeBoost(term));
   }
 

@@ -18,7 +18,7 @@ public final class TermSignature {
 
   private TermSignature() {}
 
-  static long compute(BytesRef term) {
+  public static long compute(BytesRef term) {
     long signature = 0;
     int hash = 0;
     int end = term.offset + term.length;

@@ -13,6 +13,8 @@ import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MappedSource;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -107,6 +109,66 @@ class PercolatorTest {
                     clauses.get(),
                     List.of("filter", "should", "must_not").get(random.nextInt(3)),
                     clauses.get()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fuzzyQueriesMatchAsInASearch(boolean isNested) {
+    List<String> templates =
+        """
+        {'match':{'title':{'query':'x## w#x#','fuzziness':1,'operator':'and'}}}
+        {'match':{'title':{'query':'x## x## ##','fuzziness':'AUTO','minimum_should_match':2}}}
+        {'multi_match':{'query':'xy##','fuzziness':2,'fields':['title^2','body']}}
+        {'fuzzy':{'body':{'value':'w##','prefix_length':2}}}
+        {'fuzzy':{'body':{'value':'#w#'}}}
+        {'fuzzy':{'body':{'value':'w##','transpositions':false}}}
+        {'fuzzy':{'tag':{'value':'x#','fuzziness':1}}}
+        {'simple_query_string':{'query':'x##~1 | -w##','fields':['title']}}
+        {'constant_score':{'filter':{'fuzzy':{'title':'x##'}}}}
+        {'term':{'price':#}}
+        {'nested':{'path':'parts','query':{'fuzzy':{'parts.name':'x##'}}}}
+        """
+            .lines()
+            .toList();
+    Supplier<String> clauses =
+        () -> fillDigits(templates.get(random.nextInt(templates.size() - (isNested ? 0 : 1))));
+    String parts = ",'parts':{'type':'nested','properties':{'name':{'type':'text'}}}";
+    compareWithSearches(
+        TestSchemas.createSchema(MAPPINGS.formatted(isNested ? parts : "")),
+        200,
+        () ->
+            createSource()
+                .setAll(TestSchemas.parseJson(fillDigits("{'parts':[{'name':'w##'},{'name':'w##'}]}"))),
+        () ->
+            List.of(
+                    "{'bool':{'must':%s,'filter':%s}}",
+                    "{'bool':{'must':%s,'should':%s}}",
+                    "{'bool':{'should':%s,'must_not':%s}}",
+                    "{'bool':{'should':[%s,%s]}}",
+                    "{'bool':{'must_not':[%s,%s]}}")
+                .get(random.nextInt(5))
+                .formatted(clauses.get(), clauses.get()));
+  }
+
+  @Test
+  void fuzzyQueriesBuildNoAutomataForEachDocument() {
+    Map<String, ObjectNode> savedSources = new HashMap<>();
+    List<ObjectNode> sources =
+        Stream.generate(() -> TestSchemas.parseJson("{'title':'chandelier'}")).limit(50).toList();
+    try (TestShards queries = new TestShards(directory, SCHEMA, 1)) {
+      for (int i = 0; i < 20; i++) {
+        savedSources.put(
+            "q" + i, TestSchemas.parseJson("{'saved':{'fuzzy':{'title':'chandelier" + i + "'}}}"));
+      }
+      savedSources.forEach(queries::upsert);
+      queries.refresh();
+      ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      Map<String, List<Integer>> slots = percolateSources(queries, SCHEMA, sources, savedSources);
+      long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+      assertThat(slots.values()).hasSize(20).allMatch(each -> each.size() == sources.size());
+      assertThat(allocatedBytes / savedSources.size() / sources.size()).isLessThan(100_000);
+    }
   }
 
   @Test
