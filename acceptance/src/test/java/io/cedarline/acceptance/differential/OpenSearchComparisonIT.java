@@ -42,7 +42,7 @@ class OpenSearchComparisonIT {
 
   /** With these queries, the peer's percolator disagrees with the peer's searches. */
   private static final Pattern PEER_PERCOLATOR_DEFECTS =
-      Pattern.compile("phrase_prefix|cross_fields|\"terms\":\\{\"(object\\.)?ip");
+      Pattern.compile("phrase_prefix|\"terms\":\\{\"(object\\.)?ip");
 
   private final ApiClient peer =
       new ApiClient(List.of(URI.create(System.getProperty("opensearch.url"))));
