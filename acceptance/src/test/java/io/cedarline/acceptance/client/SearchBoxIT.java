@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -67,6 +70,26 @@ class SearchBoxIT {
   }
 
   @Test
+  void skipDuplicatesReturnsEachDocumentOnce() throws Exception {
+    cluster.createIndex(
+        "inputs", "{\"mappings\":{\"properties\":{\"phrase\":{\"type\":\"completion\"}}}}");
+    List<String> inputs = List.of("'lamp','lamp oil','lamp shade'", "'lamp'", "'ladle'", "'lace'");
+    for (int i = 0; i < inputs.size(); i++) {
+      sendRequest(
+          "PUT",
+          "/inputs/_doc/" + i + "?refresh=true",
+          "{'phrase':{'input':[%s],'weight':%d}}".formatted(inputs.get(i), 9 - i));
+    }
+    JsonNode response =
+        sendRequest(
+            "POST",
+            "/inputs/_search",
+            "{'suggest':{'s':{'prefix':'la','completion':{'field':'phrase','size':2,'skip_duplicates':true}}}}");
+    sendRequest("DELETE", "/inputs", "");
+    assertThat(response.findValuesAsText("_id")).containsExactly("0", "2");
+  }
+
+  @Test
   void updatedSynonymsReplaceCachedResults() throws Exception {
     cluster.createIndex(
         "words",
@@ -92,6 +115,43 @@ class SearchBoxIT {
     assertThat(updateSynonyms("live", "a, b")).contains("[percolator]");
     assertMatchCount("settee", 1);
     sendRequest("DELETE", "/words", "");
+  }
+
+  @Test
+  void termSuggestionsSucceedDuringSynonymUpdates() throws Exception {
+    cluster.createIndex(
+        "rules",
+        """
+        {'settings':{'number_of_shards':3,'number_of_replicas':0,'analysis':{
+          'filter':{'live':{'type':'synonym_graph','synonyms':['sofa, couch']}},
+          'analyzer':{'search':{'tokenizer':'standard','filter':['live']}}}},
+         'mappings':{'properties':{'title':{'type':'text','analyzer':'standard','search_analyzer':'search'}}}}
+        """
+            .replace('\'', '"'));
+    sendRequest("PUT", "/rules/_doc/1?refresh=true", "{'title':'lamp'}");
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> updates =
+          executor.submit(
+              () -> {
+                for (int i = 0; i < 100; i++) {
+                  sendRequest(
+                      "PUT",
+                      "/rules/_settings",
+                      "{'analysis.filter.live.synonyms':['sofa, s" + i + "']}");
+                }
+                return null;
+              });
+      String body = "{'suggest':{'s':{'text':'lanp sofa','term':{'field':'title'}}}}";
+      do {
+        assertThat(
+                sendRequest("POST", "/rules/_search", body)
+                    .at("/suggest/s/0/options/0/text")
+                    .asText())
+            .isEqualTo("lamp");
+      } while (!updates.isDone());
+      updates.get();
+    }
+    sendRequest("DELETE", "/rules", "");
   }
 
   /** Returns the reason of a refusal, or an empty string. */

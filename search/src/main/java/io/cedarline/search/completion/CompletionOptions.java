@@ -28,7 +28,7 @@ public record CompletionOptions(
     @Nullable Fuzzy fuzzy,
     @Nullable Regex regex,
     List<Context> contexts) {
-  private static final int MAX_SIZE = 1000;
+  public static final int MAX_SIZE = 1000;
   private static final int MAX_CONTEXT_COUNT = 64;
 
   record Fuzzy(
@@ -89,7 +89,7 @@ public record CompletionOptions(
         new JsonOptions("fuzzy", value.isBoolean() ? Json.MAPPER.createObjectNode() : value);
     // As in OpenSearch, AUTO does not depend on the text.
     int maxEdits =
-        options.getString("fuzziness", "").equalsIgnoreCase("auto")
+        options.getString("fuzziness", "").matches("(?i)auto(:\\d+,\\d+)?")
             ? 1
             : options.getInt("fuzziness", 1, 0, 2);
     Fuzzy fuzzy =

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CompletionPattern extends CompletionWeight {
   private final @Nullable Automaton exactInput;
   private final int contextBoost;
-  private int currentBoost;
+  private long currentBoost;
   private String currentContext = "";
 
   /**
@@ -98,7 +98,7 @@ final class CompletionPattern extends CompletionWeight {
 
   @Override
   protected float boost() {
-    return currentBoost;
+    return (float) currentBoost;
   }
 
   @Override

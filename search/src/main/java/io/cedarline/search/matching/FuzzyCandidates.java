@@ -46,7 +46,8 @@ final class FuzzyCandidates {
       case DisjunctionMaxQuery disMax -> findSlotsOfAny(disMax.getDisjuncts());
       case BooleanQuery bool -> findSlotsOfBoolean(bool);
       case FuzzyQuery fuzzy
-          when fuzzy.getRewriteMethod() instanceof FuzzyRewrite && EditDistance.isSupported(fuzzy) ->
+          when fuzzy.getRewriteMethod() instanceof FuzzyRewrite
+              && EditDistance.isSupported(fuzzy) ->
           findSlotsOfFuzzy(fuzzy);
       default -> createAllSlots();
     };
@@ -65,7 +66,8 @@ final class FuzzyCandidates {
   }
 
   private FixedBitSet findSlotsOfBoolean(BooleanQuery query) {
-    List<BooleanClause> required = query.clauses().stream().filter(BooleanClause::isRequired).toList();
+    List<BooleanClause> required =
+        query.clauses().stream().filter(BooleanClause::isRequired).toList();
     FixedBitSet slots =
         required.isEmpty() || query.getMinimumNumberShouldMatch() > 0
             ? findSlotsOfAny(query.getClauses(BooleanClause.Occur.SHOULD))

@@ -22,8 +22,8 @@ import org.apache.lucene.index.NoMergeScheduler;
 import org.apache.lucene.index.memory.MemoryIndex;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
  * Decides what a {@link Condition} cannot, such as phrases and patterns, by searching an index of

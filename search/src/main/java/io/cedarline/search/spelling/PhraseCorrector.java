@@ -102,7 +102,8 @@ public final class PhraseCorrector {
             generators.stream()
                 .map(json -> CandidateGenerator.parse(new JsonOptions("direct_generator", json)))
                 .toList(),
-            List.of());
+            List.of(),
+            null);
     size = options.getInt("size", CandidateGenerator.DEFAULT_SIZE, 1, CandidateGenerator.MAX_SIZE);
     candidateLimit =
         Math.max(

@@ -10,17 +10,20 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * The answer to a {@link SpellingRequest}, of one node or of several. It maps to JSON.
  *
+ * @param indexName of the first answer
  * @param occurrenceCount of all terms of the request's field
  * @param gramSize the number of words in the text's longest shingle, or 1
  * @param termCounts the occurrences of the counted terms that exist
  */
 public record SpellingCounts(
+    String indexName,
     long documentCount,
     long occurrenceCount,
     int gramSize,
@@ -61,12 +64,28 @@ public record SpellingCounts(
     }
   }
 
+  /**
+   * During an update of the synonyms or the search analyzer, the nodes of one index can analyze the
+   * text differently. If they did, returns {@code request} with the tokens of one of them.
+   */
+  public static Optional<SpellingRequest> findRetry(SpellingRequest request, List<byte[]> answers) {
+    Map<String, List<Token>> tokensByIndex = new HashMap<>();
+    for (byte[] answer : answers) {
+      SpellingCounts counts = decodeAnswer(answer);
+      List<Token> first = tokensByIndex.putIfAbsent(counts.indexName, counts.listTokens());
+      if (first != null && !first.equals(counts.listTokens())) {
+        return Optional.of(request.withTokens(first));
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Sums the nodes' {@code answers} to {@code request}. */
   public static SpellingCounts mergeAnswers(SpellingRequest request, List<byte[]> answers) {
     return answers.stream()
         .map(SpellingCounts::decodeAnswer)
         .reduce((sum, next) -> sum.addCounts(next, request))
-        .orElse(new SpellingCounts(0, 0, 1, List.of(), Map.of()));
+        .orElse(new SpellingCounts("", 0, 0, 1, List.of(), Map.of()));
   }
 
   private static SpellingCounts decodeAnswer(byte[] answer) {
@@ -107,6 +126,7 @@ public record SpellingCounts(
     Map<String, Long> mergedCounts = new HashMap<>(termCounts);
     other.termCounts.forEach((term, count) -> mergedCounts.merge(term, count, Long::sum));
     return new SpellingCounts(
+        indexName,
         documentCount + other.documentCount,
         occurrenceCount + other.occurrenceCount,
         Math.max(gramSize, other.gramSize),

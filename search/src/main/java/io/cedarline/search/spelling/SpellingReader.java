@@ -74,7 +74,8 @@ public final class SpellingReader {
             ? field.getSearchAnalyzer()
             : context.schema().getAnalyzer(request.analyzer());
     List<Word> words = new ArrayList<>();
-    for (Token token : analyzeText(analyzer, request.text(), request.skipsAddedTokens())) {
+    List<Token> analyzed = analyzeText(analyzer, request.text(), request.skipsAddedTokens());
+    for (Token token : request.tokens() == null ? analyzed : request.tokens()) {
       List<Neighbors> neighbors = new ArrayList<>();
       for (CandidateGenerator generator : request.generators()) {
         neighbors.add(findNeighbors(generator, token.text()));
@@ -83,6 +84,7 @@ public final class SpellingReader {
     }
     return Json.MAPPER.writeValueAsBytes(
         new SpellingCounts(
+            context.schema().getDefinition().name(),
             reader.maxDoc(),
             reader.getSumTotalTermFreq(request.field()),
             gramSize,

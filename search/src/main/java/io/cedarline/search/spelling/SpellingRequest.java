@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param text its tokens get neighbors from each of {@code generators}
  * @param skipsAddedTokens whether shingles and synonyms are left out of those tokens
  * @param countedTerms the terms of {@code field} whose occurrences are counted
+ * @param tokens if not null, they replace the tokens of {@code text}
  */
 public record SpellingRequest(
     String field,
@@ -16,8 +17,14 @@ public record SpellingRequest(
     @Nullable String analyzer,
     boolean skipsAddedTokens,
     List<CandidateGenerator> generators,
-    List<String> countedTerms) {
+    List<String> countedTerms,
+    @Nullable List<SpellingCounts.Token> tokens) {
   public static SpellingRequest ofCountedTerms(String field, List<String> terms) {
-    return new SpellingRequest(field, "", null, false, List.of(), terms);
+    return new SpellingRequest(field, "", null, false, List.of(), terms, null);
+  }
+
+  SpellingRequest withTokens(List<SpellingCounts.Token> newTokens) {
+    return new SpellingRequest(
+        field, text, analyzer, skipsAddedTokens, generators, countedTerms, newTokens);
   }
 }

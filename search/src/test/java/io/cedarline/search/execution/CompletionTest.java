@@ -137,6 +137,33 @@ class CompletionTest {
     }
   }
 
+  @Test
+  void fuzzyPrefixDoesNotOverflowTheLargestContextBoost() {
+    try (TestShards shards = new TestShards(directory, SCHEMA, 1)) {
+      shards.upsert("1", TestSchemas.parseJson("{'scoped':'Lamp','shop':'home'}"));
+      shards.refresh();
+      assertThat(
+              findCompletions(
+                  shards,
+                  "{'prefix':'lanp','completion':{'field':'scoped','fuzzy':true,'contexts':{'c':{'context':'home','boost':2147483647}}}}"))
+          .containsExactly("Lamp=" + Integer.MAX_VALUE);
+    }
+  }
+
+  @Test
+  void autoFuzzinessWithLengthsAllowsOneEdit() {
+    try (TestShards shards = new TestShards(directory, SCHEMA, 1)) {
+      putInput(shards, "1", "lantern", 1);
+      putInput(shards, "2", "lanturn", 1);
+      shards.refresh();
+      assertThat(
+              findCompletions(
+                  shards,
+                  "{'prefix':'lxntern','completion':{'field':'plain','fuzzy':{'fuzziness':'AUTO:3,6'}}}"))
+          .containsExactly("lantern=1");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

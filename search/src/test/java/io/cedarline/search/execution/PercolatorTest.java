@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.management.ThreadMXBean;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
@@ -13,7 +14,6 @@ import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MappedSource;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
-import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -138,7 +138,8 @@ class PercolatorTest {
         200,
         () ->
             createSource()
-                .setAll(TestSchemas.parseJson(fillDigits("{'parts':[{'name':'w##'},{'name':'w##'}]}"))),
+                .setAll(
+                    TestSchemas.parseJson(fillDigits("{'parts':[{'name':'w##'},{'name':'w##'}]}"))),
         () ->
             List.of(
                     "{'bool':{'must':%s,'filter':%s}}",

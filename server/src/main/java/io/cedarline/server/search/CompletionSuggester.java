@@ -10,8 +10,10 @@ import io.cedarline.search.mapping.CompletionFieldType;
 import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -28,23 +30,31 @@ final class CompletionSuggester implements Suggester {
           "pit",
           "timeout");
 
-  private final String text;
-  private final SearchRequest search;
+  private static final int SIZE_GROWTH_FACTOR = 4;
 
-  /** The options by which a hit is rendered, without the sort and collapse of {@code search}. */
+  private final JsonNode entry;
+  private final CompletionOptions options;
+  private final ObjectNode inheritedBody;
+
+  /** The options by which a hit is rendered, without the sort and collapse of its search. */
   private final SearchRequest rendering;
 
   CompletionSuggester(JsonNode entry, ObjectNode outerBody, long nowMillis) {
-    CompletionOptions options = CompletionOptions.parse(entry);
-    text = options.text();
-    ObjectNode body = outerBody.objectNode().<ObjectNode>setAll(outerBody).retain(INHERITED_KEYS);
-    rendering = SearchRequest.parse(body, nowMillis);
-    body.put("size", options.size()).put("track_total_hits", false);
+    this.entry = entry;
+    options = CompletionOptions.parse(entry);
+    inheritedBody = outerBody.objectNode().<ObjectNode>setAll(outerBody).retain(INHERITED_KEYS);
+    rendering = SearchRequest.parse(inheritedBody, nowMillis);
+  }
+
+  private SearchRequest createSearch(int size) {
+    ObjectNode body = inheritedBody.deepCopy().put("size", size).put("track_total_hits", false);
     body.putArray("sort").add("_score").add("text");
     if (options.skipsDuplicates()) {
       body.putObject("collapse").put("field", "text");
     }
-    search = rendering.parseDerived(body, InternalOptions.ofCompletion(entry));
+    JsonNode resized = entry.deepCopy();
+    resized.withObjectProperty("completion").put("size", size);
+    return rendering.parseDerived(body, InternalOptions.ofCompletion(resized));
   }
 
   @Override
@@ -55,7 +65,35 @@ final class CompletionSuggester implements Suggester {
   @Override
   public CompletableFuture<SearchResponse> runSearches(
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher, StepExecutor executor) {
-    return searcher.apply(search);
+    return findDistinctDocuments(options.size(), searcher);
+  }
+
+  /**
+   * With {@code skip_duplicates}, a document is a hit for each text that it has the best score for.
+   * Only the coordinator knows those texts, so it drops the repeats and asks for more hits.
+   */
+  private CompletableFuture<SearchResponse> findDistinctDocuments(
+      int hitCount, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+    return searcher
+        .apply(createSearch(hitCount))
+        .thenCompose(
+            response -> {
+              Set<List<String>> documents = new HashSet<>();
+              List<SearchResponse.FetchedHit> hits =
+                  response.hits().stream()
+                      .filter(each -> documents.add(List.of(each.indexName(), each.hit().id())))
+                      .limit(options.size())
+                      .toList();
+              int nextHitCount =
+                  Math.min(hitCount * SIZE_GROWTH_FACTOR, CompletionOptions.MAX_SIZE);
+              if (hits.size() == options.size()
+                  || response.hits().size() < hitCount
+                  || nextHitCount == hitCount) {
+                return CompletableFuture.completedFuture(response.withHits(hits.size(), hits));
+              }
+              return findDistinctDocuments(nextHitCount, searcher)
+                  .thenApply(next -> next.withEarlierRound(response));
+            });
   }
 
   @Override
@@ -64,9 +102,9 @@ final class CompletionSuggester implements Suggester {
       throws IOException {
     Suggester.writeEntry(
         json,
-        text,
+        options.text(),
         0,
-        text.length(),
+        options.text().length(),
         () -> {
           for (SearchResponse.FetchedHit fetched : response.hits()) {
             List<JsonNode> values = fetched.hit().sortValues();

@@ -79,8 +79,8 @@ final class PhraseSuggester implements Suggester {
       SpellingRequest request,
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
       StepExecutor executor) {
-    return searcher
-        .apply(searches.createSearch(request))
+    return searches
+        .fetchAnswers(request, searcher, executor)
         .thenCompose(
             response -> {
               responses.add(response);

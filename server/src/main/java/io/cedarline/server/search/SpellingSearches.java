@@ -3,9 +3,13 @@ package io.cedarline.server.search;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
+import io.cedarline.distributedsearch.SearchResponse;
 import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
+import io.cedarline.search.spelling.SpellingCounts;
 import io.cedarline.search.spelling.SpellingRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Creates the searches that carry a {@link SpellingRequest}. They have no hits, and the nodes'
@@ -21,7 +25,31 @@ final class SpellingSearches {
     template = SearchRequest.parse(body, nowMillis);
   }
 
-  SearchRequest createSearch(SpellingRequest request) {
+  /** Returns a response in which all answers from one index have the same tokens. */
+  CompletableFuture<SearchResponse> fetchAnswers(
+      SpellingRequest request,
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
+      Suggester.StepExecutor executor) {
+    return searcher
+        .apply(createSearch(request))
+        .thenCompose(
+            response -> {
+              if (response.aggregations().size() < 2 || request.text().isEmpty()) {
+                return CompletableFuture.completedFuture(response);
+              }
+              return executor
+                  .submitStep(() -> SpellingCounts.findRetry(request, response.aggregations()))
+                  .thenCompose(
+                      retry ->
+                          retry.isEmpty()
+                              ? CompletableFuture.completedFuture(response)
+                              : searcher
+                                  .apply(createSearch(retry.get()))
+                                  .thenApply(next -> next.withEarlierRound(response)));
+            });
+  }
+
+  private SearchRequest createSearch(SpellingRequest request) {
     return template.withInternalOptions(
         InternalOptions.ofSpelling(Json.MAPPER.valueToTree(request)));
   }

@@ -19,7 +19,7 @@ import java.util.function.Function;
 final class TermSuggester implements Suggester {
   private final CandidateGenerator generator;
   private final SpellingRequest request;
-  private final SearchRequest search;
+  private final SpellingSearches searches;
 
   TermSuggester(JsonOptions entry, SpellingSearches searches) {
     JsonOptions options = entry.getOptions("term");
@@ -32,9 +32,10 @@ final class TermSuggester implements Suggester {
             analyzer,
             false,
             List.of(generator),
-            List.of());
+            List.of(),
+            null);
     entry.rejectUnreadKeys();
-    search = searches.createSearch(request);
+    this.searches = searches;
   }
 
   @Override
@@ -45,7 +46,7 @@ final class TermSuggester implements Suggester {
   @Override
   public CompletableFuture<SearchResponse> runSearches(
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher, StepExecutor executor) {
-    return searcher.apply(search);
+    return searches.fetchAnswers(request, searcher, executor);
   }
 
   @Override
