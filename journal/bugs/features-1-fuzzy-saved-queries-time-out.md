@@ -11,6 +11,7 @@ Each saved query was a `match` of two words with `"fuzziness": "AUTO"`, and the 
 | **Compare the document's terms by `EditDistance`** | Built as `SlotSearcher`. Beyond `max_expansions` matches, Lucene still chooses the terms. |
 | **Compare each fuzzy term once with the batch's distinct terms** | Built as `FuzzyCandidates`, so that only documents with a near term are searched. |
 
+With both, three successive requests on a new cluster took 2.35 s, 1.19 s and 0.84 s with 300 queries, and OpenSearch took 1.6 s each for the same numbers of matches. One with 4,000 queries took 4.8 s.
 The two were not timed separately. Fuzzy words still add nothing to a key, so the time grows with the number of such queries.
 A fuzzy query on a keyword with `"index": false`, or with over 64 characters, still builds automata for each document.
 
