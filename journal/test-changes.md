@@ -499,3 +499,19 @@ Five tests had lost strictness.
 `ClusterSimulationTest` failed on seed 2568: a snapshot was 86% read after the three minutes allowed for progress, and was waiting for its consumer. It finished within
 four. The simulated reader pauses between pages, and a small window lets the snapshot advance only as it commits, so the limit measured the reader. The limit, the seeds
 and the faults are unchanged. After half of the limit, a reader shortens its pauses, but only if its snapshot is still advancing and waits for it. A second model asked for that condition.
+
+## Second reading of the simulated tests
+
+A model that had written none of them read these changes, and those to existing tests in `simulation`, `cluster` and `distributed-search` from 06231c31 to 9662fee7c.
+Its runs used 151ccaa09. No check of a loss or a wrong answer became weaker, but two checks of time did.
+
+| Change | Verdict |
+|---|---|
+| The pull reader shortens its pauses (06231c31). | **Less strict about progress.** The safety checks are the same, and a stalled snapshot still fails. But the workload changed after a failure: for the last 90 s, pauses of up to 1 s become 20 ms, so a snapshot that needs many times more reads than it should can pass. That is by reading. A planted window of 1/1000 passed seed 2568 with either reader, and 60 seeds with it did not finish in 150 s. Seed 2568 now passes with the old reader too, so the change could be reverted after a run of all seeds. A limit on the reads of a snapshot would replace what was lost. |
+| `SearchCluster` runs for 20 ms before each test (a7506e989). | **Less strict about latency.** Without the delay, 4 of 90 tests fail: `hedgesPausedNodeThenAvoidsItUntilItResumes` takes 1,043 ms instead of under 50, and `failsOrFlagsSearchThatTimesOut` gets 503 instead of 504; the others are `joinedSearchSurvivesTheCancellationOfTheFirst` and a new balancing test. If all nodes start together and one is paused, `EpochRecovery` waits its whole second for that node, although a majority has answered. These tests no longer cover that case. |
+| `SearchBalancingTest` asks for 450 of 500 searches/s (666e2a9d3). | Accepted. The draft's 480 of 467 was impossible. Its cost model changed too, so the draft's equal costs were run again: all four tests pass, with 463 of 467/s, and a p99 of 97 ms against a quiet 44. That model is worth adding, because the old design failed it widely (342/s, 3,299 ms), and misses today's limit by as little as 1%. |
+| `SearchOverloadTest` checks five windows instead of four (96b453d0a). | Stricter. |
+| `RepeatedSearches` adds a query with a sum (e6800bfdf). | Stricter. It changes the schedules of the seeds that use it. |
+| `StatisticsEpochTest` isolates the node before its restart, not after (a7506e989). | As strict. Recovery now begins at the start, so only that order makes it fail. |
+| `IdleTrafficTest` settles for 3 s instead of 2 (4e571fca7). | Accepted. It injects no fault, measures a steady state, and keeps its limits. |
+| `ByQueryTest`, `MaintainedResultsTest`, `NoMajorityTest`, `SearchReplicasTest`, `StalenessChangeTest`, `ControlPlaneTest`, `FeedServiceTest`, `SearchForwardingTest` | As strict or stricter: new cases, extracted methods and a changed signature. |
