@@ -70,11 +70,8 @@ public final class IndexSettings {
       Setting.ofDynamic("index.search.statistics.interval", "24h", Setting::parsePositiveDuration);
   private static final Setting<Boolean> REQUEST_CACHE_ENABLED =
       Setting.ofDynamic("index.requests.cache.enable", "true", Setting::parseBoolean);
-  // "auto" doubled the hit rate of repeated searches. It is off because no gain in CPU time has
-  // been measured; try it where searches repeat and ask many nodes.
-  // See journal/maintained-results.md.
   private static final Setting<CacheMaintenance> CACHE_MAINTENANCE =
-      Setting.ofDynamic("index.requests.cache.maintenance", "off", CacheMaintenance::parse);
+      Setting.ofDynamic("index.requests.cache.maintenance", "auto", CacheMaintenance::parse);
   private static final Setting<Boolean> KNN_ENABLED =
       Setting.ofDynamic("index.knn", "false", Setting::parseBoolean);
   private static final Setting<Duration> IDEMPOTENCY_RETENTION =
