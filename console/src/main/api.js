@@ -1,6 +1,7 @@
 // Requests to the node that served the page. Credentials stay in this module's memory.
 
-const SEARCH_TIMEOUT_MILLIS = 35_000;
+// Also for signing in, because a busy node takes seconds to hash a password.
+const ACTION_TIMEOUT_MILLIS = 35_000;
 // Exceeds the time for which a health request waits for other nodes.
 const POLL_TIMEOUT_MILLIS = 8000;
 
@@ -32,6 +33,7 @@ export function setCredentials(user, secret) {
  * @param {string} [json] makes the request a POST
  */
 export async function fetchText(path, json) {
+  const isPoll = json === undefined && !path.startsWith('/_security/');
   const response = await fetch(path, {
     method: json === undefined ? 'GET' : 'POST',
     body: json,
@@ -39,7 +41,7 @@ export async function fetchText(path, json) {
     // With any other value, a 401 opens the browser's own password prompt.
     credentials: 'omit',
     cache: 'no-store',
-    signal: AbortSignal.timeout(json === undefined ? POLL_TIMEOUT_MILLIS : SEARCH_TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(isPoll ? POLL_TIMEOUT_MILLIS : ACTION_TIMEOUT_MILLIS),
   }).catch((cause) => {
     throw new Error(`The node at ${location.host} does not answer.`, { cause });
   });

@@ -141,7 +141,9 @@ test('a user sees only what the role allows, and nothing is stored', async (cont
   assert.equal(await page.isVisible('#dashboard'), false);
 
   await signIn(page, 'viewer', PASSWORD);
-  await waitForText(page, '#principal', 'viewer (monitor)');
+  await waitForText(page, '#principal', 'viewer (monitor)').catch(async (cause) => {
+    throw new Error(`the sign-in shows [${await page.textContent('#sign-in .error')}]`, { cause });
+  });
   await waitForText(page, '#feed .error', 'requires role [admin]');
   await submitSearch(page, 'bicycle');
   await waitForText(page, '#search .error', 'requires role [read]');

@@ -18,7 +18,7 @@ class VerifyIT {
   void findsNoViolationUnderLoadAndFaults() throws IOException {
     String faults =
         Stream.of(Fault.values())
-            .filter(fault -> !fault.isPartition())
+            .filter(fault -> !fault.isPartition() && !fault.needsSearchNodes())
             .map(Fault::name)
             .collect(Collectors.joining(","));
     assertRunPasses(
