@@ -2,34 +2,38 @@
 
 One entry for each design decision, with its options, measurements and failures.
 
-Each bug that has been worked on since release 0.2.0 has a file whose name starts with its id, such as `feed-8-`: who found it, how it
-showed, its cause, the fix and its test. A duplicate is named in the title of the other id's file. The table omits those files. [findings/](findings) describes all bugs as they were found.
+Each bug that has been worked on since release 0.2.0 has a file in [bugs/](bugs), whose name starts with its id: how it
+showed, its cause, the fix and its test. A duplicate is named in the title of the other id's file. [findings/](findings) describes all bugs as they were found.
 
 | Entry | Subject |
 |---|---|
 | [aggregations](aggregations.md) | Aggregate once per node, and merge without a schema |
+| [aligned-batches](aligned-batches.md) | Aligned write batches, and cheaper verification |
 | [authentication](authentication.md) | Authentication and roles |
 | [availability-at-full-size](availability-at-full-size.md) | Availability at 25 million listings per node |
 | [background-pacing](background-pacing.md) | One pacer for merges, rollovers and repairs |
+| [backlog-at-full-size](backlog-at-full-size.md) | A sink that is down for 21 million events |
 | [backup](backup.md) | Backup and restore |
 | [baseline](baseline.md) | The baseline |
 | [batch-engine](batch-engine.md) | A batch engine over resident postings |
 | [benchmark-checks](benchmark-checks.md) | How the benchmark knows that its answers are right |
 | [benchmark-events](benchmark-events.md) | Proving behaviour under faults with `bench` |
+| [bounds-and-unions](bounds-and-unions.md) | Bounds for strings and ties, and cheaper unions |
 | [bulk-prefetch](bulk-prefetch.md) | Loading one shard with several cores |
 | [by-query](by-query.md) | A by-query task commits each batch before it writes it |
 | [cluster-simulation](cluster-simulation.md) | The cluster simulator |
 | [cold-nodes](cold-nodes.md) | A cold node declines queries, and warms up on copies of them |
 | [colliding-json-names](colliding-json-names.md) | Documents that broke the JSON parser |
+| [comparison-after-search-work](comparison-after-search-work.md) | Comparison after the work on searches and edits |
 | [conjunctions](conjunctions.md) | Conjunctions, geo filters and rare terms in the query phase |
 | [control-plane](control-plane.md) | The control plane at 200 nodes |
 | [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | The cost of the fixes after 0.2.0 |
+| [cost-of-maintained-results](cost-of-maintained-results.md) | What maintained results cost, and what keeps them |
 | [disk-faults](disk-faults.md) | Damaged and full disks |
 | [distributed-search-path](distributed-search-path.md) | The cost of a search over 16 nodes |
 | [distribution](distribution.md) | The archive, the service and the JVM options |
 | [document-store](document-store.md) | The document store: one column family without a log |
 | [edit-background](edit-background.md) | The background cost of an edit |
-| [aligned-batches](aligned-batches.md) | Aligned write batches, and cheaper verification |
 | [edit-batching](edit-batching.md) | Batching edits at the production rate |
 | [expected-failures](expected-failures.md) | Tests that are expected to fail |
 | [expiry-and-repair](expiry-and-repair.md) | Expiry candidates come from the search index; the leader repairs itself |
@@ -40,10 +44,11 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [feed-hazards](feed-hazards.md) | Hazards of the feed under default settings |
 | [feed-lag](feed-lag.md) | Counting a consumer's lag |
 | [feed-speed](feed-speed.md) | Feed speed |
-| [backlog-at-full-size](backlog-at-full-size.md) | A sink that is down for 21 million events |
 | [feed-start](feed-start.md) | Starting a consumer with a snapshot, or at a time |
+| [figures-of-0.2.0](figures-of-0.2.0.md) | The figures of release 0.2.0 and earlier builds |
 | [first-level-backups](first-level-backups.md) | Restoring a backup that lacks its histories |
 | [first-use](first-use.md) | What a first use found |
+| [following-the-manual](following-the-manual.md) | Following the manual |
 | [format-versions](format-versions.md) | Format versions and upgrades |
 | [fuzzing](fuzzing.md) | Fuzz tests that can fail |
 | [garbage-collection](garbage-collection.md) | Garbage collection, and a stall that was not |
@@ -76,8 +81,8 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [metadata-group](metadata-group.md) | The metadata leader evaluates, and the log holds deltas |
 | [metrics-and-console](metrics-and-console.md) | Metrics and the console |
 | [module-boundaries](module-boundaries.md) | Module boundaries |
-| [native-memory](native-memory.md) | Memory outside the heap |
 | [multi-field-text](multi-field-text.md) | Text searches over several fields, with a total |
+| [native-memory](native-memory.md) | Memory outside the heap |
 | [navigation](navigation.md) | Filters, sorts and facets in the batch engine |
 | [nested-documents](nested-documents.md) | Nested documents |
 | [no-majority](no-majority.md) | Writes to a shard without a majority fail at once |
@@ -91,16 +96,19 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [overload](overload.md) | Overload: bound what a request causes, and shed by delay |
 | [paced-tasks-on-three-nodes](paced-tasks-on-three-nodes.md) | A warm rollover, a low priority for paced work, and overlapping splits |
 | [partial-updates](partial-updates.md) | Merge updates as bytes |
+| [peak-at-full-size](peak-at-full-size.md) | The peak at full size |
+| [percolator](percolator.md) | Saved queries as keys of the term dictionary |
 | [phrases-and-synonyms](phrases-and-synonyms.md) | Synonyms, phrases, and clauses without an operator |
 | [placement-controller](placement-controller.md) | A placement controller without state |
 | [point-in-time](point-in-time.md) | Point in time and scroll |
+| [query-phase](query-phase.md) | The fixed cost of a query phase |
 | [queue-storage](queue-storage.md) | Queue storage |
 | [raft-core](raft-core.md) | The Raft core |
 | [ranking](ranking.md) | Score functions with bounds |
-| [resident-memory-pressure](resident-memory-pressure.md) | Searching when resident memory is full |
 | [refresh-with-a-replica-down](refresh-with-a-replica-down.md) | Refresh while a replica is down |
 | [replica-identities-and-copies](replica-identities-and-copies.md) | Replica identities, copies and late splits |
 | [replication-messages](replication-messages.md) | Messages per replicated entry |
+| [resident-memory-pressure](resident-memory-pressure.md) | Searching when resident memory is full |
 | [rest-suite](rest-suite.md) | Running OpenSearch's REST suite |
 | [restart-time](restart-time.md) | Time from a restart to service |
 | [restored-sole-voters](restored-sole-voters.md) | Restored sole voters: evidence that was fetched and then ignored |
@@ -113,6 +121,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [row-under-mixed-load](row-under-mixed-load.md) | One row under searches and edits together |
 | [runbook-drills](runbook-drills.md) | Trying the runbook |
 | [search-admission](search-admission.md) | Shedding searches at their coordinator |
+| [search-box](search-box.md) | Completions, and synonyms that change in place |
 | [search-comparison](search-comparison.md) | Comparing searches with OpenSearch |
 | [search-coordination-cost](search-coordination-cost.md) | Shared plans, and cheaper messages |
 | [search-fan-out](search-fan-out.md) | Search fan-out |
@@ -124,9 +133,12 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [search-memory](search-memory.md) | Search memory |
 | [search-misses](search-misses.md) | A cache miss that does not visit 16 nodes |
 | [search-outside-the-query](search-outside-the-query.md) | The cost of a search outside its query phase |
+| [search-own-row](search-own-row.md) | Searches by relevance in the coordinator's row |
+| [search-parsed-form](search-parsed-form.md) | The half of a search that is not the query |
 | [search-replicas](search-replicas.md) | Search replicas |
 | [search-tie-break](search-tie-break.md) | Breaking ties the same way on every replica |
 | [searches-without-a-majority](searches-without-a-majority.md) | Searches of a shard without a majority |
+| [separate-machines](separate-machines.md) | Questions for separate machines |
 | [shard-state-and-splits](shard-state-and-splits.md) | A replica is the fold of its log, filtered by its range |
 | [shared-segments](shared-segments.md) | Resident data belongs to segments, not to shards |
 | [sink-cursor-checks](sink-cursor-checks.md) | Which cursors and log ends a leader may trust |
@@ -134,6 +146,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [slow-recovery](slow-recovery.md) | Recoveries of 100 seconds |
 | [small-memtables](small-memtables.md) | Sixteen small memtables for one large |
 | [speed-comparison](speed-comparison.md) | The comparison after the speed work |
+| [spelling](spelling.md) | Corrections are ranked by the coordinator |
 | [statistics-epochs](statistics-epochs.md) | Term statistics in epochs |
 | [storage-leads](storage-leads.md) | Three suspected faults in `storage` |
 | [store-per-replica](store-per-replica.md) | A document store per replica |
@@ -147,12 +160,13 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [tls](tls.md) | TLS |
 | [transport](transport.md) | The transport between nodes |
 | [two-voters](two-voters.md) | Old disks in a group of two voters |
+| [untried-leads](untried-leads.md) | Possible bugs that nobody has tested |
+| [untuned-parts-mix](untuned-parts-mix.md) | A third untuned mix |
 | [untuned-resale-mix](untuned-resale-mix.md) | A second untuned mix |
 | [untuned-shapes](untuned-shapes.md) | Fuzzy text, lists of numbers and map areas |
 | [unverified-cursors](unverified-cursors.md) | One decision for every cursor that cannot be verified |
 | [update-scripts](update-scripts.md) | Scripts that only assign, add and subtract |
 | [validation-before-analysis](validation-before-analysis.md) | Validate without analysing, and make indexing unable to fail |
-| [untried-leads](untried-leads.md) | Possible bugs that nobody has tested |
 | [vector-search](vector-search.md) | Vector and hybrid search |
 | [verification](verification.md) | Black-box verification |
 | [verifying-name-switches](verifying-name-switches.md) | Verifying alias switches and index deletions |

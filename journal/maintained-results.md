@@ -80,9 +80,9 @@ full at 64,000 entries and 34% hits, so its share of the heap rose from 1/32 to 
 | A child of a split skips entries; the boundary stays when a hit is displaced | `MaintainedResultsTest` |
 | A batch that lacks a new field applies | Not caught. Reading the field throws, which drops the index's results. |
 
-## Why it is off by default
+## Why it was off by default
 
-It was the default briefly. Then e0d58160 (`auto`) alternated three times with d2fdf0b1, on an idle machine: `bench peak`, four nodes, one copy, a million
+[Later runs](peak-at-full-size.md) made it the default again. It was the default briefly. Then e0d58160 (`auto`) alternated three times with d2fdf0b1, on an idle machine: `bench peak`, four nodes, one copy, a million
 `marketplace` listings, 1,000 edits/s, 25 s of warm-up and phases of 7 s. No answer was wrong.
 
 | | d2fdf0b1 | e0d58160 |
