@@ -45,4 +45,5 @@ of the warm-up. Release 0.3.0 saturated at about 30,000 with its cache, under an
 `auto` is the default. It gained on 16 machines and at saturation here, and a second independent test found no wrong answer in 55,678 under faults, or in 33,650 comparisons with uncached answers.
 That it costs at most 5% on traffic without repeats [is not shown](comparison-after-search-work.md).
 
-A run at this size needs a rehearsal of the driver with as many nodes. Mine had one node.
+A run at this size needs a rehearsal of the driver with as many nodes. Mine had one node. The driver never closed an idle connection, which is the likely cause of its failure;
+it now keeps 1,024 for each thread. That is untested at this size.

@@ -33,6 +33,7 @@ import javax.net.ssl.SSLParameters;
  */
 final class LoopClient {
   private static final long AVOIDANCE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int MAX_IDLE_CONNECTION_COUNT = 1024;
   private static final int HTTP_PORT = 80;
   private static final int HTTPS_PORT = 443;
 
@@ -181,8 +182,17 @@ final class LoopClient {
             (_, failure) -> {
               timer.cancel(false);
               if (failure == null) {
-                node.idleConnections.push(connection);
+                releaseConnection(node, connection);
               }
             });
+  }
+
+  /** Each node that stalls collects most requests in flight, and would keep their connections. */
+  private void releaseConnection(Node node, Connection connection) {
+    if (node.idleConnections.size() < Math.ceilDiv(MAX_IDLE_CONNECTION_COUNT, nodes.size())) {
+      node.idleConnections.push(connection);
+    } else {
+      connection.abort(new IOException("too many idle connections to " + node.url));
+    }
   }
 }
