@@ -61,3 +61,21 @@ in listings per CPU second. The engines ran one after the other, and not alterna
 - Every generated search filters on `status: active`. That probably costs OpenSearch much, because it counts the matching terms of each query. A set without a shared term was not tried.
 - Saving is slower: a million searches took 163 CPU seconds, against 68.
 - The peer's percolator misses matches of `match_phrase_prefix` and of `terms` on an `ip` field. The comparison therefore also checks each saved query against an ordinary search of the peer.
+
+## Ten million searches
+
+Commit 5f7b4971, on an otherwise idle virtual machine with 32 AMD EPYC cores: 16 for the node, with 48 GB, and 16 for the driver. Sixteen closed-loop clients sent batches of 100 listings,
+which matched 50 to 51 searches each. Each run had a new node and the same seed, and rounds of 10 s. Every answer was checked.
+
+```sh
+taskset -c 16-31 experiments/saved-search-rate.sh cedarline 9200 0-15 48 10000000 100 16 10 1
+```
+
+| Run | Saving, s (CPU s) | Listings/s in the warm-up | In the next three rounds | Per CPU second in those |
+|---|---|---|---|---|
+| 1 | 82 (1,231) | 1,129 | 3,883; 4,860; 4,918 | 342; 352; 353 |
+| 2 | 64 (980) | 1,660 | 4,564; 5,770; 5,779 | 361; 417; 408 |
+| 3 | 62 (955) | 1,533 | 4,606; 5,435; 5,784 | 365; 383; 416 |
+
+**The goal of 4,500 listings a second was met in eight of nine rounds, with a median of 4,918.** That is the saturated rate, so it leaves little slack, and the first 10 s after the load reach
+only about a third of the goal. Single listings, latency, and saving searches meanwhile were not measured at this size.
