@@ -26,3 +26,17 @@ for each node: parsing, planning, lookups of resident data and reading the threa
 The simulator counts messages, but not what 200 JVMs with their connections cost while idle, or how long they take to create 4,096 shards and to replace a
 metadata leader. One machine of 32 cores cannot give each a core. The smallest cluster that answers this has 200 machines of one core.
 The first run [lost its metadata leader](control-plane.md#a-collapse-on-200-machines).
+
+### The second run
+
+Commit a8501911 ran once on the same kind of machines, with three dedicated managers of one core. The leader kept its term through the creation of 4,096 shards.
+
+| Measure | Goal | Result |
+|---|---|---|
+| An index of 1,024 shards: acknowledged; green | 5 s | 4.7, 2.7, 3.0 and 2.9 s; 24.9, 4.8, 6.5 and 6.2 s |
+| Idle cores of a node after two minutes, with the JIT compiler | 0.1 | Median 0.115; 0.33 on the leader |
+| A node's first health request | 50 ms | 1.2 to 4.2 s |
+| A new leader after a kill | 2 s | 1.1 s, but **health was still red three minutes later** |
+
+The new leader kept its term, but did not answer heartbeats in time. Its profile was flat: a fifth each for transport, placement and the compiler. The script's health requests were still running, and the
+old leader had begun to miss heartbeats ten seconds before the kill. So the cause may be those requests, the settings changes of the probe, or just one core. Managers with more cores are untried.
