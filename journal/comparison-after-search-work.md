@@ -46,3 +46,37 @@ the hit rate of `marketplace` rose from 4.5–5.1% to 26.4–27.1%, and its quer
   The next comparison should warm up at saturation, or for five minutes.
 - The script subtracts a phase with edits alone, and so also any maintenance that continues in it. Without that subtraction and the compiler, the `marketplace` nodes
   used 2.36, 2.32 and 2.18 cores before, and 2.62, 2.21 and 2.03 after. The `personalised` ones used 2.69, 2.63 and 2.36 with `off`, and 3.07, 2.37 and 2.41 with `auto`.
+
+## Edits against OpenSearch
+
+OpenSearch 3.5 and 7b0ad69c alternated three times, with a new cluster and seed for each run: 3 nodes, 8 shards × 3 and a million listings. Only Cedarline fed four sinks.
+The servers, the queue and the driver shared the 32 cores. CPU time includes the JIT compiler. No request failed or was retried, and no checked answer was wrong.
+
+```sh
+peer=$(bin/opensearch-peer start /tmp/opensearch /tmp/peer 3 9400 12g)  # empty for Cedarline
+bin/cedarline bench edits --checked-searches 20 --warmup 25s --duration 8s $peer
+```
+
+| Saturated | Cedarline | OpenSearch | Ratio in each pair | Goal |
+|---|---|---|---|---|
+| Single: edits per CPU second | 2,029; 1,929; 1,670 | 415; 466; 500 | 4.9; 4.1; 3.3 | 6: **missed** |
+| Bulks of 100: edits per CPU second | 3,478; 3,742; 3,684 | 1,332; 1,475; 1,428 | 2.6; 2.5; 2.6 | 4: **missed** |
+| Single: edits/s | 35,157; 39,344; 33,299 | 8,559; 9,601; 10,715 | 4.1; 4.1; 3.1 | |
+| Bulks of 100: edits/s | 74,324; 77,611; 69,309 | 28,326; 31,115; 29,725 | 2.6; 2.5; 2.3 | 100,000/s: **missed** |
+| Listings/s in the initial load | 59,231; 57,797; 54,013 | 47,348; 49,065; 49,056 | 1.3; 1.2; 1.1 | 2: **missed** |
+
+| p99 in ms, at half of its own saturation rate | Limit | Cedarline | OpenSearch |
+|---|---|---|---|
+| Single: acknowledged | 25 | 396; 443; 49 | 272; 180; 231 |
+| Single: in the sink | 100 | 447; 550; 95 | |
+| Single: searchable | 2,000 | 1,062; 1,235; 1,028 | 2,224; 2,226; 2,400 |
+| Bulk: acknowledged | 25 | 72; 345; 39 | 149; 171; 147 |
+| Bulk: in the sink | 100 | 172; 1,263; 61 | |
+| Bulk: searchable | 2,000 | 925; 1,143; 1,011 | 2,337; 2,181; 1,441 |
+
+**These figures are worse than those of [the same command earlier](edit-background.md#before-and-after)**, which had median ratios of 4.8 and 2.7, and 46,252 and 92,470 edits a second. The two builds were not alternated,
+so a regression is possible but not shown. OpenSearch's median rates fell by 3% and 10% since then, and Cedarline's by 24% and 20%. The virtual CPUs waited for the host for 15 to 21 s
+in each Cedarline run, and for 32 to 41 s in each OpenSearch run.
+
+Three of the six open-loop phases had a p99 of 345 to 443 ms for the acknowledgement, with a median under 20 ms. The earlier runs had at most 55 ms. The cause of these stalls was not looked for.
+The next run should alternate the two builds, and log the collector's pauses and the fsync times.
