@@ -15,10 +15,7 @@ from history_support import encode_ndjson
 
 from cluster import Cluster, run_reproduction, send_checked, send_request
 
-WORDS = [
-    "".join(parts)
-    for parts in itertools.product("bdklmst", "aeio", "knrst", ["", "a", "er"])
-]
+WORDS = ["".join(parts) for parts in itertools.product("bdklmst", "aeio", "knrst", ["", "a", "er"])]
 random.Random(0).shuffle(WORDS)
 WORD_WEIGHTS = list(itertools.accumulate(1 / rank for rank in range(1, len(WORDS) + 1)))
 START_MILLIS, DAY_MILLIS = 1_700_000_000_000, 86_400_000
@@ -69,23 +66,15 @@ def create_value(rng, field):
         case "seller":
             return f"seller-{rng.randrange(60_000)}"
         case "price":
-            return rng.choice(
-                [0, 9.99, 10, round(rng.lognormvariate(4, 2), 2), rng.randrange(500)]
-            )
+            return rng.choice([0, 9.99, 10, round(rng.lognormvariate(4, 2), 2), rng.randrange(500)])
         case "stock":
             return rng.choice([0, 0, 1, 1, rng.randrange(-5, 50)])
         case "rating":
             return rng.randrange(51) / 10
         case "weight":
-            return rng.choice(
-                [0.0, -0.0, rng.gauss(0, 100), rng.random(), rng.random()]
-            )
+            return rng.choice([0.0, -0.0, rng.gauss(0, 100), rng.random(), rng.random()])
         case "serial":
-            return (
-                rng.randrange(-(2**63), 2**63)
-                if rng.random() < 0.01
-                else rng.randrange(10**6)
-            )
+            return rng.randrange(-(2**63), 2**63) if rng.random() < 0.01 else rng.randrange(10**6)
         case "sizes":
             return rng.randrange(30, 50, 2)
         case "created":
@@ -98,15 +87,12 @@ def create_document(rng, has_offers):
     document = {"title": create_text(rng, rng.randint(1, 8))}
     for field in [*KEYWORD_FIELDS, *NUMBER_FIELDS, "sold"]:
         if field in ("tags", "sizes"):
-            document[field] = [
-                create_value(rng, field) for _ in range(rng.randrange(4))
-            ]
+            document[field] = [create_value(rng, field) for _ in range(rng.randrange(4))]
         elif field in ("category", "price", "created", "sold") or rng.random() < 0.8:
             document[field] = create_value(rng, field)
     if rng.random() < 0.7:
         document["body"] = [
-            create_text(rng, rng.choice([3, 8, 8, 12, 70]))
-            for _ in range(rng.choice([1, 1, 1, 2]))
+            create_text(rng, rng.choice([3, 8, 8, 12, 70])) for _ in range(rng.choice([1, 1, 1, 2]))
         ]
     if rng.random() < 0.9:
         document["location"] = create_point(rng)
@@ -121,26 +107,18 @@ def create_document(rng, has_offers):
 def create_filter(rng, depth=0):
     kind = rng.randrange(14 if depth < 2 else 12)
     if kind < 4:
-        field = rng.choice(
-            ["category", "category", "brand", "tags", "sold", "stock", "sizes"]
-        )
+        field = rng.choice(["category", "category", "brand", "tags", "sold", "stock", "sizes"])
         return {"term": {field: create_value(rng, field)}}
     if kind == 4:
         field = rng.choice(KEYWORD_FIELDS + NUMBER_FIELDS)
-        return {
-            "terms": {
-                field: [create_value(rng, field) for _ in range(rng.choice([2, 5, 40]))]
-            }
-        }
+        return {"terms": {field: [create_value(rng, field) for _ in range(rng.choice([2, 5, 40]))]}}
     if kind < 8:
         field = rng.choice([*NUMBER_FIELDS, "price", "created", "brand"])
         low, high = sorted(create_value(rng, field) for _ in range(2))
         bounds = [(rng.choice(["gt", "gte"]), low), (rng.choice(["lt", "lte"]), high)]
         return {"range": {field: dict(rng.sample(bounds, rng.randint(1, 2)))}}
     if kind == 8:
-        return {
-            "exists": {"field": rng.choice([*KEYWORD_FIELDS, *NUMBER_FIELDS, "body"])}
-        }
+        return {"exists": {"field": rng.choice([*KEYWORD_FIELDS, *NUMBER_FIELDS, "body"])}}
     if kind == 9:
         distance = rng.choice(["1m", "3km", "25km", "300km", "9000km"])
         return {"geo_distance": {"distance": distance, "location": create_point(rng)}}
@@ -149,13 +127,7 @@ def create_filter(rng, depth=0):
             [
                 {"prefix": {"title": create_text(rng, 1)[:2]}},
                 {"wildcard": {"brand": f"*{rng.randrange(10)}"}},
-                {
-                    "ids": {
-                        "values": [
-                            f"listing-{rng.randrange(99_999)}" for _ in range(50)
-                        ]
-                    }
-                },
+                {"ids": {"values": [f"listing-{rng.randrange(99_999)}" for _ in range(50)]}},
                 {
                     "nested": {
                         "path": "offers",
@@ -167,13 +139,7 @@ def create_filter(rng, depth=0):
     if kind == 11:
         return create_match(rng)
     occurrence = rng.choice(["should", "must_not", "filter"])
-    return {
-        "bool": {
-            occurrence: [
-                create_filter(rng, depth + 1) for _ in range(rng.randint(1, 3))
-            ]
-        }
-    }
+    return {"bool": {occurrence: [create_filter(rng, depth + 1) for _ in range(rng.randint(1, 3))]}}
 
 
 def create_match(rng):
@@ -182,24 +148,14 @@ def create_match(rng):
         create_text(rng, rng.choice([1, 1, 2, 2, 3])),
     )
     operator = rng.choice(["and", "or"])
-    match_type = rng.choice(
-        ["best_fields", "most_fields", "cross_fields", "phrase", "bool_prefix"]
-    )
+    match_type = rng.choice(["best_fields", "most_fields", "cross_fields", "phrase", "bool_prefix"])
     return rng.choice(
         [
             {"match": {field: {"query": text, "operator": operator}}},
             {"match": {field: {"query": text, "operator": operator}}},
             {"match": {field: {"query": text, "operator": operator, "fuzziness": 1}}},
-            {
-                "match": {
-                    field: {"query": create_text(rng, 4), "minimum_should_match": 2}
-                }
-            },
-            {
-                "match_phrase": {
-                    field: {"query": text, "slop": rng.choice([0, 0, 1, 3, 110])}
-                }
-            },
+            {"match": {field: {"query": create_text(rng, 4), "minimum_should_match": 2}}},
+            {"match_phrase": {field: {"query": text, "slop": rng.choice([0, 0, 1, 3, 110])}}},
             {"match_phrase_prefix": {field: text[:-1]}},
             {
                 "multi_match": {
@@ -226,11 +182,7 @@ def create_function(rng):
                     "modifier": modifier,
                 }
             },
-            {
-                decay: {
-                    "created": {"origin": create_value(rng, "created"), "scale": "30d"}
-                }
-            },
+            {decay: {"created": {"origin": create_value(rng, "created"), "scale": "30d"}}},
             {decay: {"location": {"origin": create_point(rng), "scale": "50km"}}},
             {
                 decay: {
@@ -251,9 +203,7 @@ def create_function(rng):
 
 
 def create_query(rng):
-    clauses = {
-        "filter": [create_filter(rng) for _ in range(rng.choice([0, 1, 1, 2, 3]))]
-    }
+    clauses = {"filter": [create_filter(rng) for _ in range(rng.choice([0, 1, 1, 2, 3]))]}
     if rng.random() < 0.55:
         clauses["must"] = [create_match(rng)]
     if rng.random() < 0.2:
@@ -264,21 +214,15 @@ def create_query(rng):
             "origin": create_value(rng, "created"),
             "pivot": "7d",
         }
-        clauses["should"] = [
-            rng.choice([create_filter(rng, 1), {"distance_feature": proximity}])
-        ]
+        clauses["should"] = [rng.choice([create_filter(rng, 1), {"distance_feature": proximity}])]
     query = {"bool": clauses}
     if rng.random() < 0.25:
         return {
             "function_score": {
                 "query": query,
                 "functions": [create_function(rng) for _ in range(rng.randint(1, 3))],
-                "score_mode": rng.choice(
-                    ["multiply", "sum", "avg", "first", "max", "min"]
-                ),
-                "boost_mode": rng.choice(
-                    ["multiply", "sum", "avg", "replace", "max", "min"]
-                ),
+                "score_mode": rng.choice(["multiply", "sum", "avg", "first", "max", "min"]),
+                "boost_mode": rng.choice(["multiply", "sum", "avg", "replace", "max", "min"]),
             }
         }
     if rng.random() < 0.05:
@@ -295,11 +239,7 @@ def create_query(rng):
 def create_aggregation(rng, depth=0):
     field = rng.choice(["price", "stock", "rating", "sizes", "weight"])
     if depth == 2 or rng.random() < 0.25 + 0.4 * depth:
-        return {
-            rng.choice(["min", "max", "sum", "avg", "stats", "value_count"]): {
-                "field": field
-            }
-        }
+        return {rng.choice(["min", "max", "sum", "avg", "stats", "value_count"]): {"field": field}}
     low, high = sorted(create_value(rng, field) for _ in range(2))
     aggregation = rng.choice(
         [
@@ -307,9 +247,7 @@ def create_aggregation(rng, depth=0):
             {
                 "terms": {
                     "field": "category" if depth else rng.choice(KEYWORD_FIELDS),
-                    "order": rng.choice(
-                        [{"_count": "desc"}, {"_count": "asc"}, {"_key": "desc"}]
-                    ),
+                    "order": rng.choice([{"_count": "desc"}, {"_count": "asc"}, {"_key": "desc"}]),
                 }
             },
             {
@@ -350,9 +288,7 @@ def create_sort_key(rng):
         return {"_geo_distance": {"location": create_point(rng), "order": order}}
     options = {"order": order}
     if field != "_id" and rng.random() < 0.3:
-        options["missing"] = rng.choice(
-            ["_first", 3 if field in NUMBER_FIELDS else "_last"]
-        )
+        options["missing"] = rng.choice(["_first", 3 if field in NUMBER_FIELDS else "_last"])
     if field in ("tags", "sizes") and rng.random() < 0.5:
         options["mode"] = rng.choice(["min", "max"])
     return {field: options}
@@ -369,15 +305,11 @@ def create_search(rng, queries):
     if rng.random() < 0.5:
         search["sort"] = [create_sort_key(rng) for _ in range(rng.choice([1, 1, 2]))]
     if rng.random() < 0.3:
-        search["aggs"] = {
-            f"a{i}": create_aggregation(rng) for i in range(rng.randint(1, 2))
-        }
+        search["aggs"] = {f"a{i}": create_aggregation(rng) for i in range(rng.randint(1, 2))}
     if rng.random() < 0.1:
         search["post_filter"] = create_filter(rng)
     if rng.random() < 0.1:
-        search["collapse"] = {
-            "field": rng.choice(["brand", "seller", "stock", "category"])
-        }
+        search["collapse"] = {"field": rng.choice(["brand", "seller", "stock", "category"])}
     elif rng.random() < 0.1:
         search["from"] = rng.choice([10, 500, 5000])
     if rng.random() < 0.05:
@@ -387,13 +319,9 @@ def create_search(rng, queries):
 
 def find_difference(actual, expected, path=""):
     if isinstance(actual, dict) and isinstance(expected, dict):
-        pairs = [
-            (key, actual.get(key), expected.get(key)) for key in {**actual, **expected}
-        ]
+        pairs = [(key, actual.get(key), expected.get(key)) for key in {**actual, **expected}]
     elif isinstance(actual, list) and isinstance(expected, list):
-        pairs = [
-            (i, *pair) for i, pair in enumerate(itertools.zip_longest(actual, expected))
-        ]
+        pairs = [(i, *pair) for i, pair in enumerate(itertools.zip_longest(actual, expected))]
     elif actual == expected or (
         isinstance(actual, float)
         and isinstance(expected, float)
@@ -402,9 +330,7 @@ def find_difference(actual, expected, path=""):
         return None
     else:
         return f"{path}: {str(actual)[:150]} instead of {str(expected)[:150]}"
-    differences = (
-        find_difference(left, right, f"{path}/{key}") for key, left, right in pairs
-    )
+    differences = (find_difference(left, right, f"{path}/{key}") for key, left, right in pairs)
     return next(filter(None, differences), None)
 
 
@@ -412,9 +338,7 @@ def create_lucene_query(query):
     """Returns a query with the same matches and scores, which runs on Lucene's scorers because the
     batch engine does not support min_score inside nested.
     """
-    no_offers = {
-        "function_score": {"query": {"term": {"offers.color": "none"}}, "min_score": 1}
-    }
+    no_offers = {"function_score": {"query": {"term": {"offers.color": "none"}}, "min_score": 1}}
     return {
         "bool": {
             "must": query,
@@ -453,15 +377,11 @@ class Comparison:
                 timeout=60,
             )
             for key in ("error", "hits", "aggregations") if status != 429 else ():
-                if difference := find_difference(
-                    actual.get(key), expected.get(key), key
-                ):
+                if difference := find_difference(actual.get(key), expected.get(key), key):
                     return search, difference
         hits = expected["hits"]["hits"]
         if hits and "sort" in search and not {"collapse", "search_after"} & set(search):
-            return self.compare_search(
-                {**search, "from": 0, "search_after": hits[-1]["sort"]}
-            )
+            return self.compare_search({**search, "from": 0, "search_after": hits[-1]["sort"]})
         return None
 
 
@@ -512,9 +432,7 @@ def main():
             is_splitting = round_index >= 9 and round_index % 9 < 3
             if round_index % 9 == 0 and shard_count < 8:
                 shard_count *= 2
-                send_request(
-                    url, "POST", "/listings/_reshard", {"number_of_shards": shard_count}
-                )
+                send_request(url, "POST", "/listings/_reshard", {"number_of_shards": shard_count})
                 time.sleep(1)
             comparison.open_point_in_time()
             for search, difference in list(
@@ -533,16 +451,10 @@ def main():
                         json.dumps(search),
                         flush=True,
                     )
-            numbers = rng.sample(
-                range(options.documents), rng.choice([3, 100, 500, 5000])
-            )
+            numbers = rng.sample(range(options.documents), rng.choice([3, 100, 500, 5000]))
             write_documents(url, rng, numbers, 0.3, has_offers)
         print(f"{round_index} rounds; statuses: {dict(comparison.counts)}")
-    return (
-        f"{len(failures)} searches differ, such as in {failures[0]}"
-        if failures
-        else None
-    )
+    return f"{len(failures)} searches differ, such as in {failures[0]}" if failures else None
 
 
 if __name__ == "__main__":
