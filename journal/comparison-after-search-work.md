@@ -80,3 +80,4 @@ in each Cedarline run, and for 32 to 41 s in each OpenSearch run.
 
 Three of the six open-loop phases had a p99 of 345 to 443 ms for the acknowledgement, with a median under 20 ms. The earlier runs had at most 55 ms. The cause of these stalls was not looked for.
 The next run should alternate the two builds, and log the collector's pauses and the fsync times.
+[A later comparison](load-and-edits-against-0.3.0.md) found that the earlier figures precede 0.3.0, and alternated with that release.
