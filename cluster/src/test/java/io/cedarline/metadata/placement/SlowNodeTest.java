@@ -56,7 +56,7 @@ class SlowNodeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"67, 33", "200, 50"})
+  @CsvSource({"20, 10", "67, 33", "200, 50"})
   void pausingNodeLeadsNothingAfterFiveSeconds(int pauseMillis, int runMillis) {
     runWithPauses(pauseMillis, runMillis, 5_000);
     assertLeadsNothing("lack of CPU");
@@ -82,6 +82,23 @@ class SlowNodeTest {
     }
     cluster.runFor(Duration.ofSeconds(8));
     assertThat(slowNodes).isEmpty();
+  }
+
+  /** A cycle of 25 ms delays the monitor's timer of 20 ms by 5 ms. */
+  @Test
+  void schedulingDelayOfBusyMachineMarksNoNode() {
+    workload.stopAndVerify();
+    runWithPauses(15, 10, 5_000);
+    assertThat(countLeaderships()).isPositive();
+  }
+
+  @Test
+  void slowNodeRecoversDespiteSchedulingDelayOfThreeMillis() {
+    workload.stopAndVerify();
+    runWithPauses(67, 33, 5_000);
+    assertThat(countLeaderships()).isZero();
+    runWithPauses(13, 10, 25_000);
+    assertThat(countLeaderships()).isEqualTo(2);
   }
 
   @Test

@@ -25,6 +25,9 @@ final class SlowNodeDetector {
   /** A slow node's delay is at least this multiple of the median. */
   private static final int OUTLIER_FACTOR = 4;
 
+  /** Above the 4 to 5 ms of busy, healthy machines, and below the 10 ms at a third of the CPU. */
+  private static final long MIN_SCHEDULING_DELAY_MICROS = 8_000;
+
   private static final Duration MIN_RECOVERY_PERIOD = Duration.ofSeconds(15);
   private static final Duration MAX_RECOVERY_PERIOD = Duration.ofMinutes(16);
 
@@ -36,7 +39,9 @@ final class SlowNodeDetector {
   private static final List<Criterion> CRITERIA =
       List.of(
           new Criterion(
-              NodeDelays::schedulingMicros, 4_000, "pauses or a lack of CPU delay its threads"),
+              NodeDelays::schedulingMicros,
+              MIN_SCHEDULING_DELAY_MICROS,
+              "pauses or a lack of CPU delay its threads"),
           new Criterion(NodeDelays::syncMicros, 80_000, "its disk delays log writes"));
 
   /** The node stays slow until {@code end}, which is {@code period} after its last high delay. */
