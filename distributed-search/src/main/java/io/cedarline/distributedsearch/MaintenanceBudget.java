@@ -29,20 +29,37 @@ final class MaintenanceBudget {
   /** Savings carry a large cache through a burst of writes. */
   private static final long MAX_CREDIT_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /**
+   * An empty cache has no hits, so a repeated miss earns as much as a hit until the differences add
+   * up to this. Savings beyond {@link #MAX_CREDIT_NANOS} repay the advance.
+   */
+  private static final long MAX_ADVANCE_NANOS = MAX_CREDIT_NANOS;
+
   private final AtomicLong creditNanos = new AtomicLong(-INITIAL_DEBT_NANOS);
+  private final AtomicLong advanceNanos = new AtomicLong();
   private volatile long lastSearchNanos;
 
   void recordRepeatedMiss(long costNanos, long nowNanos) {
-    addCredit((long) (costNanos * REPEATED_MISS_SHARE), nowNanos);
+    long requestedNanos = (long) (costNanos * (SAVING_SHARE - REPEATED_MISS_SHARE));
+    long grantedNanos = addUpToLimit(advanceNanos, requestedNanos, MAX_ADVANCE_NANOS);
+    addCredit((long) (costNanos * REPEATED_MISS_SHARE) + grantedNanos, nowNanos);
   }
 
   void recordSavedMiss(long costNanos, long nowNanos) {
-    addCredit((long) (costNanos * SAVING_SHARE), nowNanos);
+    long earnedNanos = (long) (costNanos * SAVING_SHARE);
+    long surplusNanos = earnedNanos - addCredit(earnedNanos, nowNanos);
+    advanceNanos.updateAndGet(advance -> Math.max(0, advance - surplusNanos));
   }
 
-  private void addCredit(long nanos, long nowNanos) {
-    creditNanos.updateAndGet(credit -> Math.min(credit + nanos, MAX_CREDIT_NANOS));
+  /** Returns the part of {@code nanos} that was added. */
+  private long addCredit(long nanos, long nowNanos) {
     lastSearchNanos = nowNanos;
+    return addUpToLimit(creditNanos, nanos, MAX_CREDIT_NANOS);
+  }
+
+  /** Returns the part of {@code amount} that was added. */
+  private static long addUpToLimit(AtomicLong total, long amount, long limit) {
+    return Math.min(amount, limit - total.getAndUpdate(value -> Math.min(value + amount, limit)));
   }
 
   void chargeCost(long nanos) {
