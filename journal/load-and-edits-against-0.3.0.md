@@ -22,7 +22,7 @@ experiments/edit-cpu.py edits $options --listings 100000 --warmup 12s --duration
 
 The virtual CPUs waited for the host for 86, 5 and 14 s in the runs of 0.3.0, and for 41, 4 and 3 s in the others. That favours the new build, and the second pair is the fairest.
 
-## Edits
+## Edits on 8 cores
 
 | Saturated, without the JIT compiler's CPU time | 0.3.0 | 09ed5adc |
 |---|---|---|
@@ -31,9 +31,9 @@ The virtual CPUs waited for the host for 86, 5 and 14 s in the runs of 0.3.0, an
 | Single edits/s | 1,564; 2,168; 1,471 | 1,851; 2,021; 2,574 |
 | CPU µs per edit | 1,705; 1,361; 2,123 | 1,530; 1,252; 1,019 |
 
-**Bulks are 17 to 39% faster than in 0.3.0.** The rows of single edits describe cold nodes only: the compilers still took 3.3 to 4.5 of the 8 cores.
+Bulks were 17 to 39% faster than in 0.3.0 here, but not on 32 cores. The rows of single edits describe cold nodes only: the compilers still took 3.3 to 4.5 of the 8 cores.
 
-## The load
+## The load on 8 cores
 
 | Listings/s until all replicas have indexed them | 0.3.0 on the same cores | 09ed5adc | Over the 300 ms window |
 |---|---|---|---|
@@ -42,9 +42,35 @@ The virtual CPUs waited for the host for 86, 5 and 14 s in the runs of 0.3.0, an
 | 3 s in 4 batches | 11,383; 14,386; 13,638 | 12,466; 13,919; 13,800 | +11%; +9%; +8% |
 | 100,000 listings; 300 ms | 5,960; 7,726; 7,154 | 5,159; 7,290; 6,671 | |
 
-**The load is up to 14% slower than in 0.3.0, and [write admission](write-admission.md) explains most of that.** The guess was that writers wait while cores idle.
+**This load is up to 14% slower than in 0.3.0, and [write admission](write-admission.md) explains most of that.** The guess was that writers wait while cores idle.
 Here it was wrong: from 20 to 40 s after the start, the cores of every large load were at most 1% idle. Twice the window gains little, and ten times the window with larger batches
 gains a tenth. So the cost is probably in the small indexing batches, which were 4 MiB in 0.3.0. That was not profiled.
+
+## One cluster on 32 cores
+
+The same builds then alternated three times with the whole machine, and without the switches. No request failed, and no checked answer was wrong.
+
+```sh
+experiments/edit-cpu.py edits --server $server --cores 32 --memory 64gb --listings 500000 \
+  --warmup 18s --duration 5s --checked-searches 5 --jvm-option=-Xlog:safepoint:file=$output/%p.log
+```
+
+| | 0.3.0 | 09ed5adc |
+|---|---|---|
+| Single edits/s, saturated | 35,752; 42,656; 42,598 | 38,311; 41,107; 40,887 |
+| CPU µs per edit | 494; 433; 454 | 475; 452; 467 |
+| The same at half that rate | 767; 662; 644 | 646; 662; 620 |
+| Acknowledgement p99 at half that rate, ms | 39; 21; 18 | 19; 17; 18 |
+| Bulk edits/s, saturated | 74,034; 86,648; 88,464 | 83,978; 82,995; 92,132 |
+| CPU µs per edit | 279; 228; 190 | 195; 225; 207 |
+| The same at half that rate | 317; 347; 289 | 289; 387; 358 |
+| Acknowledgement p99 at half that rate, ms | 85; 74; 178 | 57; 39; 46 |
+| Load, listings/s | 37,896; 45,821; 52,665 | 51,020; 59,291; 54,717 |
+| Longest safepoint, ms | 181; 70; 71 | 38; 51; 46 |
+| Time that the virtual CPUs waited for the host, s | 38; 8; 2 | 17; 4; 1 |
+
+**Edits show no regression beyond the noise,** although single edits were 4% slower in both quiet pairs. The load was not slower, and 4% faster in the quietest pair.
+The stalls of 345 to 443 ms did not recur: the new build's slowest acknowledgement took 116 ms. These phases were shorter and had half the listings, so a rare stall is not excluded.
 
 ## Decision
 
@@ -54,5 +80,5 @@ Nothing changed. A backlog of 3 s cannot keep edits searchable in 2 s, and the g
 The untested hypothesis is a convoy. A bulk of 1,000 listings waits for every shard, and a shard falls to half its rate while any of its replicas is 300 ms behind, as during a commit.
 With many shards, one nearly always is, and the loader's bulks collect there while the other shards have no work. In 0.3.0 only leaders counted, and each could be 16 MiB behind.
 
-To test it, compare `cedarline_write_indexing_wait_seconds_total` between nodes during a load, and repeat the load with four times the bulks in flight.
+To test it, compare `cedarline_write_indexing_wait_seconds_total` between nodes during a load, and repeat the load with a higher `CatalogLoader.CONCURRENCY_PER_NODE`.
 Two changes are worth trying: a commit that does not block the replica's next indexing step, and a larger window for an index whose refresh is off.
