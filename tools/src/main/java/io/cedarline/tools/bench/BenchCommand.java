@@ -59,6 +59,9 @@ public final class BenchCommand implements Callable<Integer> {
   private final String runName =
       "bench-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
 
+  /** The failures of phases and of the clean-up, which do not prevent the checks. */
+  private final List<Exception> errors = new ArrayList<>();
+
   @Spec private CommandSpec command;
 
   @Mixin private ScenarioOptions options;
@@ -143,12 +146,18 @@ public final class BenchCommand implements Callable<Integer> {
     if (options.scenario.hasBulkJob() && catalog.stateFile != null) {
       throw new IllegalArgumentException("reprice and load do not take --state");
     }
+    if (disablesCaches && options.comparesCaches) {
+      throw new IllegalArgumentException("--no-caches and --compare-caches exclude each other");
+    }
     Report report = urls.isEmpty() ? runOnLocalCluster() : runOnExistingCluster();
     PrintWriter output = command.commandLine().getOut();
     output.print(report.toText());
     output.flush();
     if (jsonFile != null) {
       Files.writeString(jsonFile, report.toJson());
+    }
+    if (!errors.isEmpty()) {
+      throw new IOException("the run is incomplete: " + errors, errors.getFirst());
     }
     return report.getExitCode();
   }
@@ -181,7 +190,7 @@ public final class BenchCommand implements Callable<Integer> {
           Sink.createAll(
               "", List.of(queue.getUrl(), queue.getUrl(), queue.getUrl(), lastQueue.getUrl()));
       Report report = runScenario(Target.ofLocalCluster(local.getCluster()), sizes, sinks, local);
-      if (report.getExitCode() == 0) {
+      if (report.getExitCode() == 0 && errors.isEmpty()) {
         local.discardLogs();
       }
       return report;
@@ -247,33 +256,40 @@ public final class BenchCommand implements Callable<Integer> {
             options.scenario == Scenario.FAILOVER ? FAILOVER_ATTEMPT_TIMEOUT : ATTEMPT_TIMEOUT,
             checkedSearchCount);
     getProgressOutput().printf("Index [%s], seed %d%n", index, settings.workload().seed());
-    Report.Setup setup;
-    Report.Measured measured;
-    Supplier<Reconciliation> checks;
+    Supplier<Report> checks = null;
     try (WorkloadRun run = new WorkloadRun(target, settings, earlier, getProgressOutput());
         IndexLease lease = local == null ? new IndexLease(run, catalog.stateFile) : null) {
-      setup = describeSetup(target.engine(), sizes.withShardCount(run.getShardCount()), settings);
+      Report.Setup setup =
+          describeSetup(target.engine(), sizes.withShardCount(run.getShardCount()), settings);
       Double loadSeconds = run.prepareIndex().map(load -> load.toMillis() / 1000.0).orElse(null);
       if (disablesCaches) {
         run.disableCaches();
       }
-      PhaseRecorder recorder = new PhaseRecorder(options, run);
-      new ScenarioRunner(options, sizes, run, recorder, local, getProgressOutput()).runScenario();
+      PhaseRecorder recorder = new PhaseRecorder(options, run, getProgressOutput());
+      errors.addAll(
+          new ScenarioRunner(options, sizes, run, recorder, local, getProgressOutput())
+              .runScenario());
       recorder.getFigures().addMemory(run.getNodePids(), measuresLiveHeap);
-      measured =
+      Report.Measured measured =
           new Report.Measured(
               loadSeconds, recorder.getResults(), recorder.getFigures().getValuesByName());
-      checks = run.prepareReconciliation();
+      Supplier<Reconciliation> reconciler = run.prepareReconciliation();
       if (lease != null && catalog.stateFile != null) {
-        Reconciliation reconciliation = checks.get();
-        if (reconciliation.isCorrect()) {
+        Reconciliation reconciliation = reconciler.get();
+        if (reconciliation.isCorrect() && errors.isEmpty()) {
           lease.keepIndex();
         }
         return new Report(setup, measured, reconciliation);
       }
+      checks = () -> new Report(setup, measured, reconciler.get());
+    } catch (IOException e) {
+      if (checks == null) {
+        throw e;
+      }
+      errors.add(e);
     }
     getProgressOutput().println("Checking the answers; the cluster is no longer needed.");
-    return new Report(setup, measured, checks.get());
+    return checks.get();
   }
 
   private Report.Setup describeSetup(Engine engine, Sizes sizes, RunSettings settings) {

@@ -19,8 +19,15 @@ final class Figures {
 
   private final Map<String, List<Double>> valuesByName = new LinkedHashMap<>();
 
+  private String namePrefix = "";
+
+  /** Applies to the figures that are added from now on. */
+  void setNamePrefix(String newPrefix) {
+    namePrefix = newPrefix;
+  }
+
   void add(String name, double value) {
-    valuesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(value);
+    valuesByName.computeIfAbsent(namePrefix + name, _ -> new ArrayList<>()).add(value);
   }
 
   void addSecondsSince(String name, long startNanos) {

@@ -5,6 +5,8 @@ import io.cedarline.tools.run.PhaseResult;
 import io.cedarline.tools.run.WorkloadRun;
 import io.cedarline.tools.run.WorkloadRun.Activity;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class PhaseRecorder {
   private final ScenarioOptions options;
   private final WorkloadRun run;
+  private final PrintWriter progressOutput;
   private final List<PhaseResult> results = new ArrayList<>();
   private final Figures figures = new Figures();
   private @Nullable Phase lastPhase;
   private @Nullable PhaseResult lastResult;
 
-  PhaseRecorder(ScenarioOptions options, WorkloadRun run) {
+  PhaseRecorder(ScenarioOptions options, WorkloadRun run, PrintWriter progressOutput) {
+    this.progressOutput = progressOutput;
     this.options = options;
     this.run = run;
   }
@@ -42,10 +46,12 @@ final class PhaseRecorder {
     return lastResult;
   }
 
-  /** Its edits are reconciled like any others, but nothing else of it is reported. */
+  /** Its edits are reconciled like any others, but it is not in the report. */
   void warmUp(Phase phase) throws IOException, InterruptedException {
     // The first search of a new shape makes the JVM recompile the search path.
-    run.runPhase(phase.withSearchabilityProbe(), run.createPause("warm-up", options.warmup));
+    printResult(
+        "Warm-up",
+        run.runPhase(phase.withSearchabilityProbe(), run.createPause("warm-up", options.warmup)));
   }
 
   PhaseResult measurePhase(Phase phase) throws IOException, InterruptedException {
@@ -67,7 +73,26 @@ final class PhaseRecorder {
 
   private PhaseResult recordPhase(Phase phase, Activity activity)
       throws IOException, InterruptedException {
-    results.add(run.runPhase(phase, activity));
-    return results.getLast();
+    PhaseResult result = run.runPhase(phase, activity);
+    results.add(result);
+    printResult("Unchecked result", result);
+    return result;
+  }
+
+  /** The report comes after the checks, and a failure before then must not lose this result. */
+  private void printResult(String heading, PhaseResult result) {
+    progressOutput.printf(
+        "%s, from %s:%n%sSearch counters: %s%n",
+        heading,
+        Instant.ofEpochMilli(result.startEpochMillis()),
+        Report.formatPhase(result),
+        result.searchCounters());
+    if (result.openLoop()) {
+      progressOutput.printf(
+          "Missed limits, with an allowance of %d ms: %s%n",
+          options.latencyAllowance.toMillis(),
+          RateSteps.findMissedLimits(result, options.latencyAllowance));
+    }
+    progressOutput.flush();
   }
 }

@@ -1,8 +1,11 @@
 package io.cedarline.tools.bench;
 
+import io.cedarline.tools.run.LatencySummary;
 import io.cedarline.tools.run.PhaseResult;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Finds the highest open-loop search rate that meets every latency limit without a failure. */
 final class RateSteps {
@@ -30,11 +33,20 @@ final class RateSteps {
   }
 
   static boolean meetsLimits(PhaseResult phase, Duration allowance) {
-    return phase.failureCount() == 0
-        && phase.latencies().stream()
-            .allMatch(
+    return findMissedLimits(phase, allowance).isEmpty();
+  }
+
+  /** Returns the name of each latency above its limit, and "failures" if a request failed. */
+  static List<String> findMissedLimits(PhaseResult phase, Duration allowance) {
+    Stream<String> latencyNames =
+        phase.latencies().stream()
+            .filter(
                 latency ->
                     latency.p99Millis()
-                        <= (double) (latency.p99LimitMillis() + allowance.toMillis()));
+                        > (double) (latency.p99LimitMillis() + allowance.toMillis()))
+            .map(LatencySummary::name);
+    return Stream.concat(
+            latencyNames, phase.failureCount() > 0 ? Stream.of("failures") : Stream.empty())
+        .toList();
   }
 }

@@ -109,7 +109,7 @@ record Report(Setup setup, Measured measured, Reconciliation reconciliation) {
         toGibibytes(setup.machineMemoryBytes()));
   }
 
-  private static String formatPhase(PhaseResult phase) {
+  static String formatPhase(PhaseResult phase) {
     Long residentBytes = phase.serverResidentBytes();
     String summary =
         formatText(

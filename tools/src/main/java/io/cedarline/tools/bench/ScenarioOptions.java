@@ -135,6 +135,13 @@ final class ScenarioOptions {
       description = "With --step-rate: added to each latency limit, for a slow network.")
   Duration latencyAllowance;
 
+  @Option(
+      names = "--compare-caches",
+      description =
+          "For slice, storefront and peak: first runs the warm-up and the rounds with result caches"
+              + " off.")
+  boolean comparesCaches;
+
   @Mixin EventOptions events;
 
   int getZoneCount() {
@@ -182,9 +189,12 @@ final class ScenarioOptions {
     if (roundCount < 0 || (roundCount == 0 && reshardCount != null)) {
       throw new IllegalArgumentException("--rounds must not be negative, or 0 with --reshard-to");
     }
-    if (kindDuration != null
-        && (kindDuration.isZero()
-            || !Set.of(Scenario.SLICE, Scenario.STOREFRONT, Scenario.PEAK).contains(scenario))) {
+    boolean hasSearchRounds =
+        Set.of(Scenario.SLICE, Scenario.STOREFRONT, Scenario.PEAK).contains(scenario);
+    if (comparesCaches && !hasSearchRounds) {
+      throw new IllegalArgumentException("--compare-caches needs slice, storefront or peak");
+    }
+    if (kindDuration != null && (kindDuration.isZero() || !hasSearchRounds)) {
       throw new IllegalArgumentException(
           "--per-kind must be above 0, and needs slice, storefront or peak");
     }

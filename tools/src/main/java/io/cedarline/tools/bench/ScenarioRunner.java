@@ -14,7 +14,9 @@ import io.cedarline.tools.workload.SearchMix;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ final class ScenarioRunner {
   private final PrintWriter progressOutput;
   private final PhaseRecorder recorder;
   private final Figures figures;
+  private final List<Exception> errors = new ArrayList<>();
 
   /** The result of the last rate steps, or 0. */
   private double sustainedRate;
@@ -62,13 +65,58 @@ final class ScenarioRunner {
     this.progressOutput = progressOutput;
   }
 
-  void runScenario() throws IOException, InterruptedException {
+  /** Returns the errors that ended a stage early. The later stages and the checks can still run. */
+  List<Exception> runScenario() throws InterruptedException {
     run.awaitIdleServer();
     if (options.roundCount == 0) {
-      return;
+      return errors;
     }
+    runStage(this::runRounds);
+    if (options.scenario == Scenario.PEAK && options.events.faultCommand != null) {
+      runStage(
+          () -> {
+            Pace searchPace = Objects.requireNonNull(recorder.getLastPhase().searchPace());
+            new EventRounds(options, sizes, run, recorder, cluster)
+                .runRounds(searchPace.requestsPerSecond());
+          });
+    }
+    Integer reshardCount = options.reshardCount;
+    if (reshardCount != null) {
+      runStage(() -> measureTask("resharding", "reshard", () -> run.reshardIndex(reshardCount)));
+    }
+    return errors;
+  }
+
+  private void runStage(Activity stage) throws InterruptedException {
+    try {
+      stage.perform();
+    } catch (IOException | RuntimeException e) {
+      progressOutput.println("A phase failed, and the run continues: " + e);
+      errors.add(e);
+    }
+  }
+
+  private void runUncachedSearchRounds() throws IOException, InterruptedException {
+    figures.setNamePrefix("uncached_");
+    try {
+      run.disableCaches();
+      progressOutput.println("Result caches are off.");
+      runSearchRounds();
+    } finally {
+      figures.setNamePrefix("");
+      run.restoreCaches();
+      progressOutput.println("Result caches are on.");
+    }
+  }
+
+  private void runRounds() throws IOException, InterruptedException {
     switch (options.scenario) {
-      case SLICE, STOREFRONT, PEAK -> runSearchRounds();
+      case SLICE, STOREFRONT, PEAK -> {
+        if (options.comparesCaches) {
+          runStage(this::runUncachedSearchRounds);
+        }
+        runSearchRounds();
+      }
       case EDITS -> {
         runEditRounds("single", 1, SINGLE_EDIT_CONCURRENCY);
         runEditRounds("bulk", sizes.bulkSize(), BULK_CONCURRENCY);
@@ -85,15 +133,6 @@ final class ScenarioRunner {
           new EventRounds(options, sizes, run, recorder, cluster).runRounds(warmUpAndSelectRate());
       case REPRICE -> runJobRounds("reprice", BulkJob.REPRICE);
       case LOAD -> runJobRounds("load", BulkJob.LOAD);
-    }
-    if (options.scenario == Scenario.PEAK && options.events.faultCommand != null) {
-      Pace searchPace = Objects.requireNonNull(recorder.getLastPhase().searchPace());
-      new EventRounds(options, sizes, run, recorder, cluster)
-          .runRounds(searchPace.requestsPerSecond());
-    }
-    Integer reshardCount = options.reshardCount;
-    if (reshardCount != null) {
-      measureTask("resharding", "reshard", () -> run.reshardIndex(reshardCount));
     }
   }
 

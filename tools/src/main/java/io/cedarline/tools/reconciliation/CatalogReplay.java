@@ -49,13 +49,22 @@ public final class CatalogReplay {
 
   /** {@code progress} receives increments that add up to the catalog size. */
   public void replayCatalog(LongConsumer progress) {
+    replayListings(true, progress);
+  }
+
+  /** Makes every check of the edits and feeds, in a time that is proportional to the edits. */
+  public void replayEditedListings() {
+    replayListings(false, _ -> {});
+  }
+
+  private void replayListings(boolean includesUnedited, LongConsumer progress) {
     // Each key is a listing number and an ordinal, so sorting groups the edits of a listing.
     long[] keys = new long[edits.getEditCount()];
     Arrays.parallelSetAll(keys, this::replayOrClassify);
     Arrays.parallelSort(keys);
     IntStream.range(0, Math.ceilDiv(workload.catalogSize(), BLOCK_SIZE))
         .parallel()
-        .forEach(block -> progress.accept(replayBlock(block * BLOCK_SIZE, keys)));
+        .forEach(block -> progress.accept(replayBlock(block * BLOCK_SIZE, keys, includesUnedited)));
   }
 
   /** Replays an edit that creates a listing at once, and gives it a key that no block reads. */
@@ -68,7 +77,7 @@ public final class CatalogReplay {
     return LongColumn.pack(Math.toIntExact(edit.listingNumber()), ordinal);
   }
 
-  private int replayBlock(int firstNumber, long[] keys) {
+  private int replayBlock(int firstNumber, long[] keys, boolean includesUnedited) {
     int listingCount = Math.min(BLOCK_SIZE, workload.catalogSize() - firstNumber);
     int searchResult = Arrays.binarySearch(keys, LongColumn.pack(firstNumber, 0));
     int end = searchResult < 0 ? -searchResult - 1 : searchResult;
@@ -76,6 +85,9 @@ public final class CatalogReplay {
       int start = end;
       while (end < keys.length && LongColumn.getHigh(keys[end]) == number) {
         end++;
+      }
+      if (start == end && !includesUnedited) {
+        continue;
       }
       int[] ordinals =
           Arrays.stream(keys, start, end)

@@ -31,11 +31,11 @@ public final class Findings {
     return counts.getOrDefault(new Key(subject, defect), 0L);
   }
 
-  synchronized long getTotalCount() {
+  public synchronized long getTotalCount() {
     return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  synchronized List<String> getExamples() {
+  public synchronized List<String> getExamples() {
     return List.copyOf(examples);
   }
 }

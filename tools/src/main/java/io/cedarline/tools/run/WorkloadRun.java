@@ -247,7 +247,11 @@ public final class WorkloadRun implements AutoCloseable {
         feed.awaitSavedEdits();
       }
     }
-    index.refreshIndex();
+    try {
+      index.refreshIndex();
+    } catch (IOException e) {
+      measurements.recordFailures(1, "the refresh after the phase failed: " + e);
+    }
     NodeMetrics nodesAfter = NodeMetrics.fetch(target);
     return new PhaseResult(
         phase.name(),
@@ -350,10 +354,16 @@ public final class WorkloadRun implements AutoCloseable {
     Set<String> finalExpiredIds = expiredIds;
     long finalDocumentCount = documentCount;
     return () -> {
+      List<FeedLedger> ledgers = feeds.stream().map(Feed::getLedger).toList();
+      new CatalogReplay(edits, ledgers, finalExpiredIds, (_, _) -> {}, findings)
+          .replayEditedListings();
+      printFindings("%d saved edits in %d feeds".formatted(edits.getSavedCount(), feeds.size()));
+      checkFinalAnswers(finalExpiredIds, sample, finalDocumentCount);
+      printFindings("the document count and " + settings.checkedSearchCount() + " searches");
       if (!pages.isEmpty()) {
         checkLivePages(liveSample, finalExpiredIds);
       }
-      return replayCatalog(finalExpiredIds, sample, finalDocumentCount, pages.size());
+      return Reconciliation.summarize(edits, ledgers, sample, pages.size(), findings);
     };
   }
 
@@ -376,14 +386,18 @@ public final class WorkloadRun implements AutoCloseable {
         findings);
   }
 
-  private Reconciliation replayCatalog(
-      Set<String> expiredIds, SearchSample sample, long documentCount, int livePageCount) {
-    List<FeedLedger> ledgers = feeds.stream().map(Feed::getLedger).toList();
+  private void printFindings(String subject) {
+    progressOutput.printf(
+        "Checked %s; %d wrong answers so far.%n", subject, findings.getTotalCount());
+    findings.getExamples().forEach(progressOutput::println);
+    progressOutput.flush();
+  }
+
+  private void checkFinalAnswers(Set<String> expiredIds, SearchSample sample, long documentCount) {
     try (ProgressBar progress =
         new ProgressBar(progressOutput, "Reconciling", 2L * workload.catalogSize())) {
-      new CatalogReplay(edits, ledgers, expiredIds, sample::observeHistory, findings)
+      new CatalogReplay(edits, List.of(), expiredIds, sample::observeHistory, new Findings())
           .replayCatalog(progress::advance);
-      // The first pass has reported the findings about edits and feeds.
       sample.checkAnswers(
           observer ->
               new CatalogReplay(
@@ -392,7 +406,6 @@ public final class WorkloadRun implements AutoCloseable {
           documentCount,
           findings);
     }
-    return Reconciliation.summarize(edits, ledgers, sample, livePageCount, findings);
   }
 
   private Set<String> fetchExpiredIds() throws IOException {

@@ -150,7 +150,7 @@ public final class Measurements {
     return retryCount.sum();
   }
 
-  synchronized void recordFailures(long count, String description) {
+  public synchronized void recordFailures(long count, String description) {
     if (count == 0) {
       return;
     }
