@@ -99,3 +99,18 @@ encoding responses whose callers had timed out. The simulator counts no CPU time
 `experiments/control-plane-local.sh 160 3072` gave three managers a core each, and let 157 nodes share 29 AMD EPYC cores without the optimising compiler. In both runs with all changes, **the first leader kept term 1**.
 Two indices of 1,024 shards were acknowledged after 12 to 22 s, and green after 24 to 68 s. The third was not green when the script gave up, after 90 and 180 s in all. The machine was overloaded, with a load average of 340,
 so these runs say nothing about the goals' times. The earlier build was in term 3 while its nodes still started, and the script then failed before any creation. The changes were not measured singly.
+
+## The simulator does not show cluster-30
+
+[An experiment](../experiments/LargeFailoverExperiment.java) kills the metadata leader of 200 simulated nodes with 4,096 shards, beside ten health requests a second. It then pauses
+the other managers for 80 ms of every 100, for 10 s. All 150 answers in the 15 s after the kill were yellow, and none red. Pauses delay work but do not limit it, and the simulator counts no CPU time.
+Nothing was changed. The run does show what a leader with one core has to process:
+
+| Traffic at the leader | Volume |
+|---|---|
+| Revalidation for those health requests | 4,000 messages a second |
+| Summaries while leaderships move | Up to 31 MB a second, against 0.3 otherwise. Each asking node gets every changed report in full. |
+| Heartbeats of the idle cluster | 0.3 MB a second, but **about 10 MB every 4 to 5 s** |
+
+The bursts coincide with the shards' indexing reports, so a periodic entry probably makes every idle replica count as changed. The 1,500 bytes a second in the first table hold only between
+bursts. Removing those, and encoding a changed report once for all summaries, are the next things to try.

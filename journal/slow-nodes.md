@@ -44,3 +44,17 @@ The quiet figures include the JIT's warm-up. No marked node led again during its
 fast as after a handover, so nothing was lost at that load. Whether a node that such rivals saturate is marked was not measured.
 
 `SlowNodeTest` has the pauses, the fsyncs, a single pause, equally slow disks and the relapse.
+
+## False marks on 48 machines
+
+[At full size](peak-at-full-size.md), two healthy nodes were marked for delays of 4 and 5 ms, and green took 75 s after the fault. The minimum was 4 ms, and a marked
+node had to stay below 2 ms. Either that or a relapse, which lasts 60 s, can explain the 75 s; which one it was is unknown.
+
+| Option | Assessment |
+|---|---|
+| **A minimum of 8 ms, and so 4 ms to recover** | A node that is stopped for 20 ms of every 30 has 10 ms by calculation, and is still marked. Milder faults are left to replica selection. |
+| Mark only the worst node; on paper | Misses a second slow node, and still marks a healthy one while there is no fault. |
+| A longer observation of small delays; on paper | A second threshold, without data on how long such delays last. |
+
+The margin is small on both sides. Health keeps a node's first reason, so the healthy nodes' highest delays are unknown.
+Two cases of `SlowNodeTest` fail with the former minimum. On local processes, the slow node led for 3.6 and 2.7 s, and health was green 17.2 and 17.5 s after the fault.

@@ -13,4 +13,5 @@ Found by a model tester of the core, on real processes.
 - **Test.** `tasks/reshard_to_many_shards_fails_searches.py` is expected to fail; `--nodes 1 --cores 4` shows it too.
 
 **Later.** A child now reads only the directories of the indices that overlap it (`listOverlapping`), and only its ancestor is considered for deletion. The
-reproduction has not given a result since, so the bug stays listed.
+reproduction then passed in both of two runs of a70a6bbd, on three nodes and 8 cores, and is no longer expected to fail. In the first, the reshard took 80 s, and all 1,365 searches succeeded.
+The earlier build was not run beside it, so a less busy machine may have helped.
