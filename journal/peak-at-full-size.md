@@ -47,3 +47,17 @@ That it costs at most 5% on traffic without repeats [is not shown](comparison-af
 
 A run at this size needs a rehearsal of the driver with as many nodes. Mine had one node. The driver never closed an idle connection, which is the likely cause of its failure;
 it now keeps 1,024 for each thread. That is untested at this size.
+
+## The driver for a second run
+
+**A second run has not taken place.** Its questions are which limit each step misses, and whether feeds and answers are right at this size.
+
+The driver now prints each phase as it ends, continues after a failed stage, and reports the feeds before it checks the searches. `--compare-caches` measures both cache settings on one load.
+One rehearsal had four local nodes, listed as 48 URLs, with 20,000 listings. Three generators each had the full-size share of 512 searches in flight. It ran both cache settings, a fault command
+that made no fault, and a split. Its 16,492 saved edits, 36 searches and 51 live pages matched. The driver had at most 2,821 open files, in samples a second apart.
+
+By calculation, the full-size driver needs about 9,000: 4,224 idle connections, 3,000 edits and 1,250 searches in flight. That leaves out the searchability probe.
+No automated test covers that bound, or the continuation after a failed stage.
+
+The answer check still generates the catalog four times. With an epoch of term statistics, two of those passes need only the edited and returned listings.
+A trial that skipped the others matched on 50,000 listings, but was neither timed nor merged.
