@@ -19,6 +19,7 @@ import io.cedarline.distributedsearch.SearchMessages.ViewKey;
 import io.cedarline.distributedsearch.statistics.StatisticsEpochs;
 import io.cedarline.metadata.fence.Fences;
 import io.cedarline.metadata.group.MetadataClient;
+import io.cedarline.metadata.routing.Deadline;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.execution.QueryResult;
@@ -136,12 +137,15 @@ final class NodeSearcher {
             Staleness.NONE,
             List.of());
       }
+      IndexSchema searchSchema = findSchema(request.search(), views);
+      checkSynonyms(request, searchSchema);
       long cacheLifetimeNanos = measureCacheLifetime(views);
       long startCpuNanos = clock.getThreadCpuNanos(Thread.currentThread());
       QueryResult result =
           readWithSchema(
               request.search(),
               views,
+              searchSchema,
               schema ->
                   executor.execute(
                       createLocalSearch(request),
@@ -173,6 +177,7 @@ final class NodeSearcher {
               : readHits(
                   request.search(),
                   views,
+                  searchSchema,
                   items.subList(firstFetchedHit, hits.size()),
                   DocumentRead.estimateByteCount(request.search().size()),
                   memory);
@@ -233,17 +238,42 @@ final class NodeSearcher {
         id -> requireDocument(view, id).source());
   }
 
-  private <T> T readWithSchema(
-      SearchRequest search, List<ShardView> views, Function<IndexSchema, T> reader) {
+  private IndexSchema findSchema(SearchRequest search, List<ShardView> views) {
     PointInTimeReference pointInTime = search.pointInTime();
+    return pointInTime == null
+        ? schemas.findLatestSchema(views)
+        : pinnedViews.getSchema(pointInTime, views.getFirst().getShardId().indexUuid());
+  }
+
+  /**
+   * If the rules differ, the node with the older state catches up, also without a metadata leader.
+   */
+  private void checkSynonyms(QueryRequest request, IndexSchema schema) {
+    if (request.synonyms().matches(schema.getDefinition())) {
+      return;
+    }
+    long localVersion = schemas.metadata().getState().version();
+    if (localVersion > request.stateVersion()) {
+      throw new CedarlineException(
+          ErrorType.STALE_METADATA,
+          "the [synonyms] changed after cluster state version " + request.stateVersion());
+    }
+    fences.catchUp(
+        request.indexUuid(), localVersion, Deadline.after(clock, MetadataClient.RESOLVE_TIMEOUT));
+    request.synonyms().requireMatch(schema);
+  }
+
+  private <T> T readWithSchema(
+      SearchRequest search,
+      List<ShardView> views,
+      IndexSchema schema,
+      Function<IndexSchema, T> reader) {
     return ShardView.readGuarded(
         views,
         () ->
-            pointInTime == null
-                ? reader.apply(schemas.findLatestSchema(views))
-                : schemas.callWithPinnedSchema(
-                    pinnedViews.getSchema(pointInTime, views.getFirst().getShardId().indexUuid()),
-                    reader));
+            search.pointInTime() == null
+                ? reader.apply(schema)
+                : schemas.callWithPinnedSchema(schema, reader));
   }
 
   private @Nullable StatisticsEpoch findEpoch(SearchRequest search, IndexSchema schema) {
@@ -276,15 +306,20 @@ final class NodeSearcher {
     SearchRequest search = request.detailedSearch();
     return leases.readViews(
         request.views(),
-        views ->
-            search != null
-                ? readHits(search, views, request.items(), request.maxBytes(), memory)
-                : readDocuments(views, request.items(), request.source(), request.maxBytes()));
+        views -> {
+          if (search == null) {
+            return readDocuments(views, request.items(), request.source(), request.maxBytes());
+          }
+          IndexSchema schema = findSchema(search, views);
+          request.synonyms().requireMatch(schema);
+          return readHits(search, views, schema, request.items(), request.maxBytes(), memory);
+        });
   }
 
   private List<DocumentRead> readHits(
       SearchRequest search,
       List<ShardView> views,
+      IndexSchema searchSchema,
       List<FetchItem> items,
       long maxBytes,
       MemoryAccount memory) {
@@ -295,7 +330,10 @@ final class NodeSearcher {
       return readDocuments(views, items, search.source(), maxBytes);
     }
     return readWithSchema(
-        search, views, schema -> renderHits(search, schema, views, items, maxBytes, memory));
+        search,
+        views,
+        searchSchema,
+        schema -> renderHits(search, schema, views, items, maxBytes, memory));
   }
 
   private List<DocumentRead> renderHits(

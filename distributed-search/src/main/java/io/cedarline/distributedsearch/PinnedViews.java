@@ -107,7 +107,7 @@ final class PinnedViews {
   }
 
   /** Pins the current views of all of this node's ranges in {@code reference}, or of none. */
-  synchronized void open(PointInTimeReference reference) {
+  synchronized void open(PointInTimeReference reference, List<SynonymFingerprint> synonymsByPart) {
     if (entries.containsKey(reference.id())) {
       return;
     }
@@ -126,6 +126,12 @@ final class PinnedViews {
         }
       }
       Map<UUID, IndexSchema> schemas = findLatestSchemas(pins);
+      for (int i = 0; i < synonymsByPart.size(); i++) {
+        IndexSchema schema = schemas.get(id.parts().get(i).indexUuid());
+        if (schema != null) {
+          synonymsByPart.get(i).requireMatch(schema);
+        }
+      }
       List<IndexDefinition> definitions = viewSchemas.findDefinitions(id);
       int indexCount = id.getIndexUuids().size();
       // The types of all indices decide whether search_after is rounded, so none may be unknown.

@@ -40,6 +40,7 @@ final class PointInTimeFanOut {
             part.indexUuid(),
             context.stateVersion(),
             part.generation(),
+            context.getSynonyms(index),
             part.ranges(),
             context.request(),
             context.options().usesCache(),

@@ -1,6 +1,7 @@
 package io.cedarline.distributedsearch;
 
 import io.cedarline.common.codec.BinaryReader;
+import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
@@ -46,8 +47,12 @@ public final class PointInTimeService {
               output.writeString(reference.id()).writeVarLong(reference.keepAlive().toNanos()),
           input ->
               new PointInTimeReference(input.readString(), Duration.ofNanos(input.readVarLong())));
-  static final Rpc<PointInTimeReference, Empty> OPEN =
-      new Rpc<>("search.point_in_time.open", Lane.SEARCH, REFERENCE_CODEC, Empty.CODEC);
+  static final Rpc<PinRequest, Empty> OPEN =
+      new Rpc<>(
+          "search.point_in_time.open",
+          Lane.SEARCH,
+          new Codec<>(PinRequest::write, PinRequest::read),
+          Empty.CODEC);
   private static final Rpc<Empty, List<PointInTimeReference>> LIST =
       new Rpc<>(
           "search.point_in_time.list", Lane.SEARCH, Empty.CODEC, REFERENCE_CODEC.toListCodec());
@@ -69,6 +74,35 @@ public final class PointInTimeService {
           new Codec<>(
               (position, output) -> output.writeNullableString(position.orElse(null)),
               input -> Optional.ofNullable(input.readNullableString())));
+
+  /** {@code synonymsByPart} is empty, and is not written, if no part has a fingerprint. */
+  record PinRequest(PointInTimeReference reference, List<SynonymFingerprint> synonymsByPart) {
+    static PinRequest create(PointInTimeId id, Duration keepAlive, ClusterState state) {
+      List<SynonymFingerprint> fingerprints =
+          id.parts().stream()
+              .map(part -> state.findIndex(part.indexUuid()).orElseThrow())
+              .map(index -> SynonymFingerprint.of(index.definition(), state))
+              .toList();
+      return new PinRequest(
+          new PointInTimeReference(id.encode(), keepAlive),
+          fingerprints.stream().anyMatch(SynonymFingerprint::isPresent) ? fingerprints : List.of());
+    }
+
+    static PinRequest read(BinaryReader input) {
+      return new PinRequest(
+          REFERENCE_CODEC.decoder().apply(input),
+          input.getRemainingByteCount() > 0
+              ? input.readList(item -> new SynonymFingerprint(item.readLong()))
+              : List.of());
+    }
+
+    void write(BinaryWriter output) {
+      REFERENCE_CODEC.encoder().accept(reference, output);
+      if (!synonymsByPart.isEmpty()) {
+        output.writeList(synonymsByPart, (synonyms, item) -> item.writeLong(synonyms.value()));
+      }
+    }
+  }
 
   private record PositionUpdate(String id, @Nullable String position) {}
 
@@ -114,10 +148,11 @@ public final class PointInTimeService {
     this.loop = loop;
     transport.register(
         OPEN,
-        (_, reference) ->
+        (_, request) ->
             epochRecovery
                 .awaitRecovery(REQUEST_TIMEOUT)
-                .thenRunAsync(() -> pinnedViews.open(reference), loop)
+                .thenRunAsync(
+                    () -> pinnedViews.open(request.reference(), request.synonymsByPart()), loop)
                 .thenApply(_ -> Empty.INSTANCE));
     transport.register(
         POSITION,
@@ -154,13 +189,12 @@ public final class PointInTimeService {
       OpenRequest request, Set<NodeId> failedNodes) {
     return fences
         .resolveForRead(request.resolver(), IndexMetadata::getUuids)
-        .thenApply(resolved -> planViews(resolved.state(), request, failedNodes))
         .thenCompose(
-            id -> {
-              PointInTimeReference reference =
-                  new PointInTimeReference(id.encode(), request.keepAlive());
+            resolved -> {
+              PointInTimeId id = planViews(resolved.state(), request, failedNodes);
+              PinRequest pinRequest = PinRequest.create(id, request.keepAlive(), resolved.state());
               return Futures.collectAll(
-                      id.getNodes().stream().map(node -> sendOpen(node, reference)).toList())
+                      id.getNodes().stream().map(node -> sendOpen(node, pinRequest)).toList())
                   .thenCompose(
                       results -> {
                         List<NodeFailure> failures =
@@ -174,10 +208,9 @@ public final class PointInTimeService {
             });
   }
 
-  private CompletableFuture<Optional<NodeFailure>> sendOpen(
-      NodeId node, PointInTimeReference reference) {
+  private CompletableFuture<Optional<NodeFailure>> sendOpen(NodeId node, PinRequest request) {
     return transport
-        .request(node, OPEN, reference, REQUEST_TIMEOUT)
+        .request(node, OPEN, request, REQUEST_TIMEOUT)
         .handle(
             (_, failure) ->
                 Optional.ofNullable(failure)

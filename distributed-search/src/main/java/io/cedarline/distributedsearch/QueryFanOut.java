@@ -37,6 +37,7 @@ final class QueryFanOut {
   private final SearchContext context;
   private final IndexDefinition index;
   private final FetchMode fetchMode;
+  private final SynonymFingerprint synonyms;
 
   /**
    * How some ranges came to be asked.
@@ -109,6 +110,7 @@ final class QueryFanOut {
     this.context = context;
     this.index = index;
     this.fetchMode = fetchMode;
+    synonyms = context.getSynonyms(index);
   }
 
   /**
@@ -137,7 +139,8 @@ final class QueryFanOut {
     IndexMetadata current = state.indices().get(index.name());
     if (current == null
         || !current.uuid().equals(index.uuid())
-        || current.definition().generation() != index.generation()) {
+        || current.definition().generation() != index.generation()
+        || !synonyms.matches(current.definition())) {
       return CompletableFuture.failedFuture(
           new CedarlineException(
               SearchErrors.INDEX_CHANGED,
@@ -202,6 +205,7 @@ final class QueryFanOut {
         index.uuid(),
         context.stateVersion(),
         index.generation(),
+        synonyms,
         ranges,
         context.request(),
         context.options().usesCache(),

@@ -1,6 +1,7 @@
 package io.cedarline.distributedsearch;
 
 import io.cedarline.common.codec.Empty;
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.MemoryAccount;
@@ -130,5 +131,12 @@ record SearchContext(
 
   Duration getResponseTimeout() {
     return getRemainingTime().plus(RESPONSE_GRACE);
+  }
+
+  /** Returns the rules that nodes must have. A point in time has checked its own at its opening. */
+  SynonymFingerprint getSynonyms(IndexDefinition index) {
+    return request.pointInTime() == null
+        ? SynonymFingerprint.of(index, metadata.getState())
+        : SynonymFingerprint.NONE;
   }
 }

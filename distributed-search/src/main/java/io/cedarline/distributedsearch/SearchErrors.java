@@ -19,7 +19,7 @@ final class SearchErrors {
 
   static final ErrorType TIMEOUT = ErrorType.TIMEOUT;
 
-  /** An index was deleted or switched generation during the search, which must start again. */
+  /** An index was deleted, or changed its generation or synonyms. The search must start again. */
   static final ErrorType INDEX_CHANGED = new ErrorType(503, "index_changed_exception");
 
   /** A node does not hold its part of a point in time. */

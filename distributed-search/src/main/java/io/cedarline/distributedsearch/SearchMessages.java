@@ -146,6 +146,7 @@ final class SearchMessages {
       UUID indexUuid,
       long stateVersion,
       int generation,
+      SynonymFingerprint synonyms,
       List<HashRange> ranges,
       SearchRequest search,
       boolean usesCache,
@@ -160,6 +161,9 @@ final class SearchMessages {
     /** The count limit of the plan follows the flags, from feature level 3 on. */
     private static final int COUNT_LIMIT_FLAG = 8;
 
+    /** The fingerprint follows the flags, before any count limit, from feature level 3 on. */
+    private static final int SYNONYMS_FLAG = 16;
+
     /** Only a busy coordinator, which also sends its queries in batches, asks for few hits. */
     boolean isBatched() {
       return hitPlan.hitCount() < search.getTopHitCount();
@@ -172,6 +176,7 @@ final class SearchMessages {
           indexUuid,
           stateVersion,
           generation,
+          synonyms,
           ranges,
           search,
           false,
@@ -195,7 +200,11 @@ final class SearchMessages {
       boolean usesCache = input.readBoolean();
       int flags = input.readByte();
       if ((flags
-              & ~(MAY_DECLINE_FLAG | EXACT_SEARCH_AFTER_FLAG | STALE_VIEWS_FLAG | COUNT_LIMIT_FLAG))
+              & ~(MAY_DECLINE_FLAG
+                  | EXACT_SEARCH_AFTER_FLAG
+                  | STALE_VIEWS_FLAG
+                  | COUNT_LIMIT_FLAG
+                  | SYNONYMS_FLAG))
           != 0) {
         throw new CorruptDataException("unknown query flags " + flags);
       }
@@ -204,6 +213,9 @@ final class SearchMessages {
           indexUuid,
           stateVersion,
           generation,
+          (flags & SYNONYMS_FLAG) != 0
+              ? new SynonymFingerprint(input.readLong())
+              : SynonymFingerprint.NONE,
           ranges,
           (flags & EXACT_SEARCH_AFTER_FLAG) != 0 ? search.withExactSearchAfter() : search,
           usesCache,
@@ -230,7 +242,9 @@ final class SearchMessages {
               (mayDecline ? MAY_DECLINE_FLAG : 0)
                   | (allowsStaleViews ? STALE_VIEWS_FLAG : 0)
                   | (search.hasExactSearchAfter() ? EXACT_SEARCH_AFTER_FLAG : 0)
-                  | (hasCountLimit ? COUNT_LIMIT_FLAG : 0));
+                  | (hasCountLimit ? COUNT_LIMIT_FLAG : 0)
+                  | (synonyms.isPresent() ? SYNONYMS_FLAG : 0));
+      synonyms.writeIfPresent(output);
       if (hasCountLimit) {
         output.writeVarLong(hitPlan.countLimit());
       }
@@ -388,7 +402,8 @@ final class SearchMessages {
       List<FetchItem> items,
       SourceFilter source,
       @Nullable SearchRequest detailedSearch,
-      long maxBytes) {
+      long maxBytes,
+      SynonymFingerprint synonyms) {
     private static final int BYTES_PER_PATTERN = 48;
 
     /** Returns the heap of what the client's body contributes to it. */
@@ -406,13 +421,15 @@ final class SearchMessages {
           input.readList(FetchItem::read),
           SourceFilter.read(input),
           input.readNullable(SearchRequest::read),
-          input.readVarLong());
+          input.readVarLong(),
+          SynonymFingerprint.readTrailing(input));
     }
 
     void write(BinaryWriter output) {
       output.writeList(views, ViewKey::write).writeList(items, FetchItem::write);
       source.write(output);
       output.writeNullable(detailedSearch, SearchRequest::write).writeVarLong(maxBytes);
+      synonyms.writeIfPresent(output);
     }
   }
 }

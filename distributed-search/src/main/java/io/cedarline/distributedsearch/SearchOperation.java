@@ -243,7 +243,8 @@ final class SearchOperation {
                     items,
                     request.source(),
                     request.details() == null ? null : request,
-                    computeFetchBytes(candidates)),
+                    computeFetchBytes(candidates),
+                    context.getSynonyms(answer.getIndex())),
                 isReplicated,
                 () -> {
                   if (!isLarge && isReplicated) {

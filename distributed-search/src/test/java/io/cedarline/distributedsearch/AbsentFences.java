@@ -18,7 +18,7 @@ record AbsentFences(MetadataClient metadata) implements Fences {
   @Override
   public CompletableFuture<Void> catchUp(
       List<UUID> indexUuids, long refusedVersion, Deadline deadline) {
-    throw new UnsupportedOperationException("catchUp");
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -105,7 +105,8 @@ class PointInTimeTest {
                 .request(
                     known.node(),
                     PointInTimeService.OPEN,
-                    new PointInTimeReference(id.encode(), KEEP_ALIVE),
+                    new PointInTimeService.PinRequest(
+                        new PointInTimeReference(id.encode(), KEEP_ALIVE), List.of()),
                     KEEP_ALIVE));
 
     assertThat(error.getType()).isEqualTo(SearchErrors.UNAVAILABLE);

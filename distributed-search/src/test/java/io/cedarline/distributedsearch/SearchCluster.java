@@ -56,7 +56,7 @@ final class SearchCluster implements AutoCloseable {
       TestSchemas.createSchema(
 """
 {'properties':{'rank':{'type':'long'},'revision':{'type':'long'},
- 'price':{'type':'long'},'tag':{'type':'keyword'}}}
+ 'price':{'type':'long'},'tag':{'type':'keyword'},'title':{'type':'text'}}}
 """)
           .getDefinition();
 
@@ -73,6 +73,7 @@ final class SearchCluster implements AutoCloseable {
   private final Contents contents;
   private final Map<String, SearchNode.Snapshot> snapshots = new TreeMap<>();
   private final List<SearchIndex> indices = new ArrayList<>();
+  private final Map<NodeId, ClusterState> frozenStates = new TreeMap<>();
   private ClusterState state = ClusterState.EMPTY;
   int featureLevel = FeatureLevel.THIRD;
 
@@ -91,7 +92,8 @@ final class SearchCluster implements AutoCloseable {
     scheduler = new SimulatedScheduler(seed);
     network = new SimulatedNetwork(scheduler);
     for (int i = 0; i < 3 * rowSize; i++) {
-      nodes.add(new SearchNode(new NodeId("n" + i), scheduler, network, () -> state));
+      NodeId id = new NodeId("n" + i);
+      nodes.add(new SearchNode(id, scheduler, network, () -> frozenStates.getOrDefault(id, state)));
     }
     nodes.forEach(node -> installViews(node, 1, 0, false));
     publishState(1, false);
@@ -195,6 +197,37 @@ final class SearchCluster implements AutoCloseable {
             TestSchemas.createSchema(mappings).getDefinition().mappingsJson()),
         false,
         nodes.size() / rowSize);
+  }
+
+  /** Publishes a later version of the first generation, which searches titles with {@code rule}. */
+  void publishSynonyms(int version, String rule) {
+    IndexSettings settings =
+        IndexSettings.parse(
+            TestSchemas.parseJson(
+                """
+                {'analysis':{'filter':{'live':{'type':'synonym_graph','synonyms':['%s']}},
+                  'analyzer':{'default_search':{'tokenizer':'standard','filter':['live']}}}}
+                """
+                    .formatted(rule)));
+    publishState(
+        new IndexDefinition(
+            DEFINITION.name(),
+            DEFINITION.uuid(),
+            version,
+            1,
+            settings.toJson(),
+            DEFINITION.mappingsJson()),
+        false,
+        nodes.size() / rowSize);
+  }
+
+  /** Hides later states from the requests that {@code node} serves. */
+  void freezeState(SearchNode node) {
+    frozenStates.put(node.id, state);
+  }
+
+  void unfreezeStates() {
+    frozenStates.clear();
   }
 
   /** Replaces the initial state by one whose results have one owner in each row. */
