@@ -23,6 +23,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [by-query](by-query.md) | A by-query task commits each batch before it writes it |
 | [cluster-simulation](cluster-simulation.md) | The cluster simulator |
 | [cold-nodes](cold-nodes.md) | A cold node declines queries, and warms up on copies of them |
+| [cold-start](cold-start.md) | Maintained results through a cold start |
 | [colliding-json-names](colliding-json-names.md) | Documents that broke the JSON parser |
 | [comparison-after-search-work](comparison-after-search-work.md) | Comparison after the work on searches and edits |
 | [conjunctions](conjunctions.md) | Conjunctions, geo filters and rare terms in the query phase |
@@ -35,6 +36,8 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [document-store](document-store.md) | The document store: one column family without a log |
 | [edit-background](edit-background.md) | The background cost of an edit |
 | [edit-batching](edit-batching.md) | Batching edits at the production rate |
+| [events-on-local-processes](events-on-local-processes.md) | Faults and bulk jobs on local processes |
+| [expansion-limit-per-node](expansion-limit-per-node.md) | The expansion limit applies to a node |
 | [expected-failures](expected-failures.md) | Tests that are expected to fail |
 | [expiry-and-repair](expiry-and-repair.md) | Expiry candidates come from the search index; the leader repairs itself |
 | [facets-at-scale](facets-at-scale.md) | Facets at 25 million listings |
@@ -64,6 +67,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [kafka-repair-after-expiry](kafka-repair-after-expiry.md) | Lost Kafka markers whose evidence expires |
 | [key-ambiguity](key-ambiguity.md) | Refusing a key whose meaning is unknown |
 | [live-housekeeping-measurements](live-housekeeping-measurements.md) | What housekeeping costs the clients |
+| [load-and-edits-against-0.3.0](load-and-edits-against-0.3.0.md) | Loads and edits against 0.3.0 |
 | [load-content-ids](load-content-ids.md) | Ids from a file's content |
 | [load-export-values](load-export-values.md) | Values that exports made `load` misread |
 | [load-generators](load-generators.md) | Load from several machines |
@@ -153,6 +157,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [storefront-benchmark](storefront-benchmark.md) | Measuring the searches that shops send |
 | [storefront-comparison](storefront-comparison.md) | Storefront searches beside OpenSearch, with a holdout mix |
 | [suspect-stalls](suspect-stalls.md) | Stalls of the suspect rule |
+| [synonym-agreement](synonym-agreement.md) | One search, one set of synonyms (search-22) |
 | [tasks](tasks.md) | A task stores its goal and its decisions, not its steps |
 | [test-changes-after-0.3.0](test-changes-after-0.3.0.md) | Tests that changed with the contracts after 0.3.0 |
 | [test-changes](test-changes.md) | Review of changes to fault tests |
