@@ -18,6 +18,9 @@ public final class FeatureLevel {
   /** The first level that release 0.3.0 does not support. */
   public static final int THIRD = 3;
 
+  /** The first level that release 0.4.0 does not support. */
+  public static final int FOURTH = 4;
+
   private final LevelRange supported;
   private final AtomicInteger committed;
 
