@@ -1,6 +1,6 @@
 # Last findings: operations
 
-A model tested commit 3bccdf41 on real processes. The [README](../../docs/known-issues.md) says which bugs are still open.
+A model tested commit 3bccdf41 on real processes. The [README](../../README.md#known-issues) says which bugs are still open.
 
 The most serious come first. Each ran on unchanged processes, and each `--control` passed (one run each).
 

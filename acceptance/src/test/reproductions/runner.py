@@ -18,7 +18,6 @@ TIMEOUT_SECONDS = 1200
 
 class ExpectedFailure(NamedTuple):
     bug_ids: str
-    runs_in_ci: bool
     pattern: re.Pattern[str]
 
 
@@ -34,6 +33,11 @@ def list_scripts() -> list[str]:
     ]
 
 
+def is_ci_script(source: str) -> bool:
+    """Returns whether the script with the text source declares that CI runs it."""
+    return "RUNS_IN_CI = True" in source.splitlines()
+
+
 def parse_expected_failures(
     text: str, scripts: list[str], known_issues: str
 ) -> dict[str, ExpectedFailure]:
@@ -42,15 +46,15 @@ def parse_expected_failures(
     for line in text.splitlines():
         if not line.strip() or line.startswith("#"):
             continue
-        if not (match := re.fullmatch(r"(\S+) +(ci|manual) +(\S+) +(\S.*)", line)):
-            raise ValueError(f"[{line}] is not of the form IDS ci|manual SCRIPT PATTERN")
-        bug_ids, mode, script, pattern = match.groups()
+        if not (match := re.fullmatch(r"(\S+) +(\S+) +(\S.*)", line)):
+            raise ValueError(f"[{line}] is not of the form IDS SCRIPT PATTERN")
+        bug_ids, script, pattern = match.groups()
         if script not in scripts or script in failures:
             raise ValueError(f"script [{script}] does not exist, or is listed twice")
         for bug_id in bug_ids.split(","):
-            if not re.search(rf"\b{re.escape(bug_id)}\b", known_issues):
+            if not re.search(rf"(?<![\w-]){re.escape(bug_id)}(?![\w-])", known_issues):
                 raise ValueError(f"bug [{bug_id}] is not in the known issues or limits")
-        failures[script] = ExpectedFailure(bug_ids, mode == "ci", re.compile(pattern))
+        failures[script] = ExpectedFailure(bug_ids, re.compile(pattern))
     return failures
 
 

@@ -9,27 +9,28 @@ from runner import (
     KnownViolationError,
     check_result,
     execute_script,
+    is_ci_script,
     list_scripts,
     parse_expected_failures,
 )
 
 PORTS_PER_WORKER = 100
 LOG_DIRECTORY = Path("target/reproductions")
-PASSING_CI_SCRIPTS = [
-    "upgrade/rollback_to_previous_release.py",
-    "writes/shards_total_omits_third_voter.py",
-]
+
+
+def read_section(path: str, heading: str) -> str:
+    return Path(path).read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
 
 
 def read_known_issues() -> str:
-    limits = Path("docs/guarantees.md").read_text().split("\n## What the system cannot know\n")[1]
-    return Path("docs/known-issues.md").read_text() + limits.split("\n## ")[0]
+    limits = read_section("docs/guarantees.md", "What the system cannot know")
+    return read_section("README.md", "Known issues") + limits
 
 
 FAILURES = parse_expected_failures(
     (ROOT / "expected-failures.txt").read_text(), list_scripts(), read_known_issues()
 )
-CI_SCRIPTS = PASSING_CI_SCRIPTS + [script for script in FAILURES if FAILURES[script].runs_in_ci]
+CI_SCRIPTS = [script for script in list_scripts() if is_ci_script((ROOT / script).read_text())]
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ from runner import ExpectedFailure, KnownViolationError, check_result, parse_exp
 pytestmark = pytest.mark.ci
 
 SCRIPT = "feed/skip.py"
-LINE = rf"feed-1 ci {SCRIPT} skipped \d+ events"
+LINE = rf"feed-1 {SCRIPT} skipped \d+ events"
 LISTED = parse_expected_failures(LINE, [SCRIPT], "| feed-1 |")[SCRIPT]
 
 
@@ -31,7 +31,7 @@ def test_classifies_failures(
 @pytest.mark.parametrize(
     ("text", "known_issues", "message"),
     [
-        (f"feed-1 ci {SCRIPT}", "feed-1", "not of the form"),
+        (f"feed-1 {SCRIPT}", "feed-1", "not of the form"),
         (LINE.replace(SCRIPT, "feed/other.py"), "feed-1", "does not exist"),
         (f"{LINE}\n{LINE}", "feed-1", "listed twice"),
         (LINE, "feed-10", "not in the known issues"),

@@ -7,6 +7,7 @@ from history_support import read_feed
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request, wait_until
 
+RUNS_IN_CI = True
 SETTINGS = {"expiry.field": "listed_at", "expiry.after": "1d", "expiry.interval": "1s"}
 MAPPINGS = {"properties": {"listed_at": {"type": "date"}}}
 PATH = "/listings/_doc/L1"

@@ -7,6 +7,8 @@ from search_support import create_index, index_documents, run_search
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main():
     with Cluster(1, memory="1500mb", cores=2) as cluster:

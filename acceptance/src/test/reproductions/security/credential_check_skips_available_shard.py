@@ -9,7 +9,7 @@ import sys
 import time
 from typing import Any
 
-from limits.limits_support import SecureClient
+from limits_support import SecureClient
 
 from cluster import CONTROL, Cluster, run_reproduction
 

@@ -328,3 +328,19 @@ def find_metadata_leader_index(cluster):
     rows = send_checked(cluster.urls[0], "GET", "/_cat/nodes?format=json")
     name = next(row["name"] for row in rows if row["cluster_manager"] == "*")
     return [node["name"] for node in cluster.nodes].index(name)
+
+
+def start_single_node():
+    return Cluster(1, memory="1500mb", cores=2)
+
+
+def read_metric(url, prefix):
+    """Returns the sum of the samples whose line starts with prefix."""
+    with contextlib.closing(create_connection(url)) as connection:
+        connection.timeout = 30
+        connection.request("GET", "/_metrics", headers=create_default_headers(url))
+        response = connection.getresponse()
+        if response.status != 200:
+            raise RuntimeError(f"GET /_metrics: {response.status}")
+        lines = response.read().decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))

@@ -12,7 +12,7 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from core.core_support import try_request
+from core_support import try_request
 
 from cluster import Cluster, send_checked
 

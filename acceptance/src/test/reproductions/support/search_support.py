@@ -42,4 +42,4 @@ def list_ids(response):
 
 
 def join_failures(failures):
-    return "; ".join(failures) or None
+    return "; ".join(filter(None, failures)) or None

@@ -24,6 +24,7 @@ from operations_support import (
 
 from cluster import run_reproduction, wait_until
 
+RUNS_IN_CI = True
 DOCUMENT_IDS = sorted(f"L{number}" for number in range(20))
 SETTINGS = {"expiry.field": "listed_at", "expiry.after": "1d", "expiry.interval": "1s"}
 MAPPINGS = {"properties": {"listed_at": {"type": "date"}}}

@@ -5,6 +5,8 @@
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, wait_until
 
+RUNS_IN_CI = True
+
 
 def main():
     with Cluster(3, memory="3gb", cores=3) as cluster:
