@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.cedarline</groupId>
   <artifactId>cedarline-parent</artifactId>
-  <version>0.4.0-SNAPSHOT</version>
+  <version>0.5.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Cedarline</name>
   <description>A sharded, replicated search index with an exactly-once change feed.</description>

@@ -3,8 +3,8 @@
 Three secured nodes are upgraded and rolled back, one at a time. Each mix of releases changes
 metadata and credentials, writes, delivers events and runs tasks. Each release copies replicas from
 the other, and the previous one restores a backup of this build. A format that changes without a
-feature level makes a node of the previous release exit or a request fail. CEDARLINE_0_3_0 is
-that release's launcher.
+feature level makes a node of the previous release exit or a request fail. CEDARLINE_0_4_0 is
+the launcher of the previous release at level 3, and CEDARLINE_0_3_0 that of level 2.
 """
 
 import os
@@ -107,8 +107,7 @@ def restore_with_previous_release(url, directory, executable):
     check_documents(url, "restored")
 
 
-def main():
-    previous_executable = os.environ["CEDARLINE_0_3_0"]
+def check_rollback(previous_executable):
     with Deployment() as deployment:
         queue_url = deployment.start_queue(9, previous_executable).url
         deployment.enable_security(["n0", "n1", "n2"])
@@ -143,7 +142,14 @@ def main():
             traceback.print_exc()
             for node in nodes:
                 print(node.name, node.read_log()[-3000:], node.is_running() and get_health(node))
-            return f"in step {name}: {error}"
+            return f"with {previous_executable}, in step {name}: {error}"
+    return None
+
+
+def main():
+    return check_rollback(os.environ["CEDARLINE_0_4_0"]) or check_rollback(
+        os.environ["CEDARLINE_0_3_0"]
+    )
 
 
 run_reproduction(main)

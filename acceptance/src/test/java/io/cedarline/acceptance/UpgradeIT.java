@@ -91,11 +91,11 @@ abstract class UpgradeIT {
     }
   }
 
-  private JsonNode sendRequest(String method, String path, String body) throws IOException {
+  JsonNode sendRequest(String method, String path, String body) throws IOException {
     return cluster.getClient().send(method, path, body).requireSuccess();
   }
 
-  private String readExpectedText(String fileName) throws IOException {
+  String readExpectedText(String fileName) throws IOException {
     return Files.readString(cluster.getDirectory().resolve("expected").resolve(fileName));
   }
 
@@ -142,15 +142,17 @@ abstract class UpgradeIT {
   }
 
   @Test
-  void startsAtTheSecondFeatureLevelAndRefusesAnUnsupportedOne() throws Exception {
+  void startsAtTheStoredFeatureLevelAndRefusesAnUnsupportedOne() throws Exception {
     String path = "/_cluster/feature_level";
     JsonNode levels = sendRequest("GET", path, "");
 
-    assertThat(levels.get("level").asInt()).isEqualTo(2);
+    int level = Math.max(storedLevel, FeatureLevel.SECOND);
+    assertThat(levels.get("level").asInt()).isEqualTo(level);
     assertThat(levels.findValuesAsText("release"))
         .hasSize(3)
         .containsOnly(sendRequest("GET", "/", "").at("/version/build_hash").asText());
-    assertThat(sendRequest("PUT", path + "?level=2", "").get("level").asInt()).isEqualTo(2);
+    assertThat(sendRequest("PUT", path + "?level=" + level, "").get("level").asInt())
+        .isEqualTo(level);
     assertError(
         cluster.getClient().send("PUT", path + "?level=99", ""), 409, "feature_level_exception");
     assertError(cluster.getClient().send("PUT", path, ""), 400, "illegal_argument_exception");
