@@ -5,4 +5,7 @@ Found by a model tester of the fixes for disks, on real processes; see [its find
 - **Symptom.** 22 of 36 documents of 10 KB in healthy shards got `no_quorum_exception`. 0.2.0 has it too.
 - **Cause.** `GetCoordinator.sendGets` repeats deferred gets only after all shards have finished, which is at the deadline.
 - **Fix.** None was tried.
-- **Test.** `replication/unavailable_shard_fails_other_gets.py` is expected to fail.
+- **Test.** `replication/paused_shard_fails_other_gets.py` is expected to fail.
+
+`unavailable_shard_fails_other_gets.py` has passed since 0.4.0, because a shard that is known to lack a majority fails before the deadline. The cause is
+unchanged: with the node paused just before an `_mget` with `timeout=1s`, the same 22 of 36 gets fail.

@@ -60,6 +60,8 @@ def main(source_executable=CURRENT_EXECUTABLE, has_histories=True):
             url = deployment.form_cluster(3, first_slot=10, directory_prefix="restored-")[0].url
             run_checked("restore", deployment.directory / "backup", "--url", url)
             call_checked(url, "POST", "/_feed/pricing/_resume")
+            # The check reads without a cursor, and must see every restored event.
+            call_checked(url, "POST", "/_feed/pricing/_resolve?action=replay")
         retry = call_api(url, *edit)
         price = call_checked(url, "GET", "/listings/_doc/L1")["_source"]["price"]
         events = [

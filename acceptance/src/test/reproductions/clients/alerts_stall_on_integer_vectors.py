@@ -5,10 +5,11 @@ body. The program exits at every start, and adds no further alert.
 --control gives the embeddings six decimals, so that fewer listings fit a request.
 """
 
+import json
 import random
 
 from alerts_support import create_alert_indices, run_alerts
-from search_support import index_documents
+from writes_support import index_documents
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
@@ -19,11 +20,12 @@ LISTING_COUNT = 220
 def main() -> str | None:
     generator = random.Random(1)
 
-    def create_listing() -> dict:
+    def create_listing() -> bytes:
         vector = [generator.randint(-127, 127) for _ in range(DIMENSION)]
         if CONTROL:
             vector = [round(component / 127, 6) for component in vector]
-        return {"title": "desk lamp", "price": 20, "embedding": vector}
+        source = {"title": "desk lamp", "price": 20, "embedding": vector}
+        return json.dumps(source, separators=(",", ":")).encode()
 
     with start_single_node() as cluster:
         url = cluster.urls[0]

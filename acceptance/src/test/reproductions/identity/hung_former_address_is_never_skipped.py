@@ -38,7 +38,7 @@ def main():
                 call_api(first.url, "PUT", "/listings/_doc/last", {"price": 3})[0],
             )
             return (
-                f"a write gets {status} after 20 s, although n0 and n2 run; health is "
+                f"a write gets {status} with timeout=20s, although n0 and n2 run; health is "
                 f"{health['status']}: {health['problems']}"
             )
 

@@ -12,8 +12,17 @@ import signal
 import time
 
 from operations_support import Deployment, call_api, call_checked, trust_copied_disk, wait_for_green
+from placement_support import holds_within
 
 from cluster import CONTROL, run_reproduction, wait_until
+
+
+def is_write_acknowledged(node, document_id, timeout_seconds):
+    """Repeats the write for timeout_seconds, because a 503 can come before its timeout."""
+    path = f"/listings/_doc/{document_id}?timeout={timeout_seconds}s"
+    return holds_within(
+        lambda: call_api(node.url, "PUT", path, {"price": 2})[0] < 300, timeout_seconds
+    )
 
 
 def main():
@@ -31,6 +40,8 @@ def main():
         for node in (copy, first):
             node.start().wait_for_port()
         wait_until(lambda: trust_copied_disk(copy) == 200, 30, "trust-disk")
+        if not is_write_acknowledged(first, "first", 15):
+            raise RuntimeError("n0 and the copy acknowledge no write within 15 s")
         for number in range(20):
             call_checked(first.url, "PUT", f"/listings/_doc/{number}?timeout=15s", {"price": 1})
         copy.stop()
@@ -41,9 +52,9 @@ def main():
 
         for node in [second.start(), original.start()]:
             node.wait_for_port()
-        status = call_api(second.url, "PUT", "/listings/_doc/later?timeout=8s", {"price": 2})[0]
-        print("status of a write without n0:", status)
-        if status >= 300:
+        is_acknowledged = is_write_acknowledged(second, "later", 8)
+        print("a write without n0 is acknowledged:", is_acknowledged)
+        if not is_acknowledged:
             return None
         missing_count = sum(
             call_api(second.url, "GET", f"/listings/_doc/{number}")[0] == 404

@@ -6,6 +6,7 @@ sets the size of the documents, and CEDARLINE the executable.
 """
 
 import os
+import signal
 import time
 
 from operations_support import (
@@ -13,6 +14,7 @@ from operations_support import (
     Deployment,
     call_api,
     call_checked,
+    wait_for_green,
     write_documents,
 )
 
@@ -22,7 +24,7 @@ DOCUMENT_BYTES = int(os.environ.get("DOCUMENT_BYTES", 10_000))
 DOCUMENT_IDS = [f"L{number}" for number in range(60)]
 
 
-def main() -> str | None:
+def main(pauses_node: bool = False) -> str | None:
     with Deployment() as deployment:
         executable = os.environ.get("CEDARLINE", CURRENT_EXECUTABLE)
         nodes = deployment.form_cluster(3, executable=executable)
@@ -41,11 +43,19 @@ def main() -> str | None:
         ]
         unavailable_id = next(each for each in DOCUMENT_IDS if each not in healthy_ids)
         ids = healthy_ids + ([] if CONTROL else [unavailable_id])
-        documents = call_checked(url, "POST", "/listings/_mget", {"ids": ids})["docs"]
+        path = "/listings/_mget"
+        if pauses_node:
+            nodes[2].start()
+            wait_for_green(nodes)
+            call_checked(url, "GET", f"/listings/_doc/{unavailable_id}")
+            nodes[2].process.send_signal(signal.SIGSTOP)
+            path += "?timeout=1s"
+        documents = call_checked(url, "POST", path, {"ids": ids})["docs"]
         errors = [each["error"] for each in documents[: len(healthy_ids)] if "error" in each]
         if errors:
             return f"{len(errors)} of {len(healthy_ids)} gets of healthy shards fail: {errors[0]}"
         return None
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

@@ -24,7 +24,7 @@ def compile_alert_program(output_directory: Path) -> list[str]:
     """Compiles the example's sources, and returns the command without its arguments."""
     pom = Path("example/pom.xml").read_text()
     version = re.search(r"sqlite-jdbc</artifactId>\s*<version>(.+)</version>", pom)[1]
-    subprocess.check_call(
+    subprocess.check_output(
         [
             "mvn",
             "--batch-mode",
@@ -33,7 +33,8 @@ def compile_alert_program(output_directory: Path) -> list[str]:
             "dependency:copy",
             f"-Dartifact=org.xerial:sqlite-jdbc:{version}",
             f"-DoutputDirectory={output_directory}",
-        ]
+        ],
+        stderr=subprocess.STDOUT,
     )
     class_path = os.pathsep.join([read_classpath(), f"{output_directory}/*", str(output_directory)])
     sources = Path("example/src/main/java").rglob("*.java")

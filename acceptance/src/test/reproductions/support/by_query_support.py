@@ -1,8 +1,10 @@
 """Request helpers that the reproductions of by-query tasks share."""
 
+import time
+
 from operations_support import call_checked
 
-from cluster import send_checked, wait_for_task
+from cluster import send_checked, send_request, wait_for_task
 
 
 def create_index(url, index, mappings=None, settings=None):
@@ -42,3 +44,19 @@ def read_documents(url, index_name):
 
 def search_ids(url, index, query):
     return sorted(list_matching_ids(url, index, query))
+
+
+def count_documents(url, index, query=None):
+    send_checked(url, "POST", f"/{index}/_refresh")
+    body = {"query": query or {"match_all": {}}}
+    return send_checked(url, "POST", f"/{index}/_count", body)["count"]
+
+
+def run_other_tasks(url, task_count=205):
+    """Completes task_count keyless by-query tasks without a match in another index."""
+    send_request(url, "PUT", "/other", {"settings": {"number_of_replicas": 0}})
+    for _ in range(task_count):
+        body = {"query": {"match_none": {}}}
+        send_checked(url, "POST", "/other/_delete_by_query?wait_for_completion=false", body)
+        time.sleep(0.05)
+    time.sleep(2)

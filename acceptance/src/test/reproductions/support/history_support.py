@@ -163,3 +163,16 @@ def create_uuid7(epoch_seconds=None):
             int=epoch_millis << 80 | 0x7 << 76 | 0x2 << 62 | int.from_bytes(os.urandom(7), "big")
         )
     )
+
+
+def start_with_faketime(cluster: FaultCluster):
+    """Restarts every node of cluster with libfaketime preloaded, at offset 0."""
+    for node in cluster.nodes:
+        cluster.kill(node)
+    for node in cluster.nodes:
+        cluster.restart(node)
+    cluster.wait_for_green()
+
+
+def get_epoch_millis():
+    return time.time_ns() // 1_000_000
