@@ -34,4 +34,15 @@ class UpgradeFromFourthReleaseIT extends UpgradeIT {
           .isEqualTo(11);
     }
   }
+
+  @Test
+  void endsAStoredTaskWithAPhrasePrefixBeforeItsNextBatch() throws Exception {
+    JsonNode response = finishTask("prefix-task").get("response");
+
+    assertThat(response.at("/failures/0/cause/reason").asText()).contains("phrase prefix");
+    // Release 0.4.0 wrote one batch at the start, and one after its own restart.
+    assertThat(response.get("updated").asInt()).isEqualTo(2);
+    assertThat(sendRequest("GET", "/prefix-task/_doc/3", "").at("/_source/price").asInt())
+        .isEqualTo(10);
+  }
 }

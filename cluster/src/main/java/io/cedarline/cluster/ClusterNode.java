@@ -282,7 +282,7 @@ public final class ClusterNode {
     backups = new BackupService(runtime, metadata, fences, router, documents, health);
     segments = new SegmentService(transport, metadata, shards);
     tasks = new TaskService(clock, timers, editor);
-    byQuery = new ByQueryService(runtime, timers, metadata, router, documents, search);
+    byQuery = new ByQueryService(runtime, timers, metadata, router, documents, search, backups);
     metadataGroup.addController(byQuery.getController());
     metadataGroup.addController(new WriteHistoryAger(clock, metadata));
     metadataGroup.addController(

@@ -234,6 +234,7 @@ final class NodeSearcher {
     HashRange range = view.getRange().intersect(requestedRange).orElseThrow();
     return new SearchTarget(
         view.getReader().getLuceneReader(),
+        range,
         range.equals(view.getShardId().range()) ? null : range,
         id -> requireDocument(view, id).source());
   }

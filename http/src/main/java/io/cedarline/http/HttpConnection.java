@@ -347,7 +347,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Authenticator authenticator = services.authenticator();
       RestRequest complete =
           new RestRequest(
-              head, body, executor, request.memory(), requestAbandonment, authenticator);
+              head,
+              body,
+              executor,
+              request.memory(),
+              requestAbandonment,
+              this::checkInputOpen,
+              authenticator);
       result =
           authenticator != null && head.authentication().isRevocable()
               ? authenticator.handleRevocable(complete, this::handleUnlessAbandoned)

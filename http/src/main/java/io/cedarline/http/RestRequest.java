@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A complete, routed request. Immutable, provided that the body is not modified. */
@@ -27,6 +28,7 @@ public final class RestRequest {
   private final Executor executor;
   private final RequestMemory memory;
   private final CompletableFuture<Void> abandonment;
+  private final Supplier<CompletableFuture<Void>> connectionCheck;
   private final @Nullable Authenticator authenticator;
 
   RestRequest(
@@ -35,7 +37,9 @@ public final class RestRequest {
       Executor executor,
       RequestMemory memory,
       CompletableFuture<Void> abandonment,
+      Supplier<CompletableFuture<Void>> connectionCheck,
       @Nullable Authenticator authenticator) {
+    this.connectionCheck = connectionCheck;
     this.authenticator = authenticator;
     this.abandonment = abandonment;
     this.memory = memory;
@@ -105,6 +109,11 @@ public final class RestRequest {
           ErrorType.ILLEGAL_ARGUMENT, subject + " has more than one value");
     }
     return Utf8.decode(values.getFirst().getBytes(ISO_8859_1), ErrorType.ILLEGAL_ARGUMENT, subject);
+  }
+
+  /** Polls the socket, and fails with a 400 if the client has closed its side of the connection. */
+  public CompletableFuture<Void> confirmConnection() {
+    return connectionCheck.get();
   }
 
   /** Returns whether the client has closed its connection, so that work for a read may stop. */

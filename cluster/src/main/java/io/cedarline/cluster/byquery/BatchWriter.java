@@ -4,6 +4,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.Failure;
 import io.cedarline.metadata.state.ByQueryState.Match;
@@ -41,7 +42,7 @@ final class BatchWriter {
   private long conflictCount;
   private long retryCount;
 
-  BatchWriter(Clock clock, DocumentCoordinator documents, ByQueryState state) {
+  BatchWriter(Clock clock, DocumentCoordinator documents, ByQueryState state, int featureLevel) {
     this.clock = clock;
     this.documents = documents;
     plan = Objects.requireNonNull(state.plan());
@@ -65,7 +66,9 @@ final class BatchWriter {
                 target.indexName(),
                 match.id(),
                 operation,
-                new Precondition.Sequence(match.sequence(), Precondition.PRIMARY_TERM),
+                featureLevel >= FeatureLevel.FOURTH
+                    ? new Precondition.TaskMatch(match.sequence())
+                    : new Precondition.Sequence(match.sequence(), Precondition.PRIMARY_TERM),
                 key == null ? null : key.text(),
                 false,
                 target.indexUuid().toString()));
@@ -125,6 +128,13 @@ final class BatchWriter {
                   ErrorType.NON_RETRYABLE_OUTCOME_UNKNOWN,
                   "the document has changed, possibly by this task, which was interrupted for"
                       + " longer than its outcomes are kept"));
+      case WriteOutcome.Failed failed when failed.type().equals(ErrorType.DOCUMENT_MISSING) ->
+          addError(
+              item.documentId(),
+              new CedarlineException(
+                  ErrorType.VERSION_CONFLICT,
+                  "[%s]: version conflict, the document was deleted after the task started"
+                      .formatted(item.documentId())));
       case WriteOutcome.Failed failed -> addError(item.documentId(), failed.toException());
       default ->
           addError(

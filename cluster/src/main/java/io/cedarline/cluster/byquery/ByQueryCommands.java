@@ -8,8 +8,11 @@ import io.cedarline.metadata.group.ControllerCommand;
 import io.cedarline.metadata.group.MetadataCommand;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.Checkpoint;
+import io.cedarline.metadata.state.ByQueryState.Failure;
+import io.cedarline.metadata.state.ByQueryState.Plan;
 import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ByQueryState.Result;
+import io.cedarline.metadata.state.ByQueryState.Target;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.Task;
@@ -23,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata commands of by-query tasks. */
@@ -45,9 +49,7 @@ final class ByQueryCommands {
   record StartByQuery(
       String taskId, Task.Type type, String expression, ByQueryState initial, int earlierTaskCount)
       implements MetadataCommand {
-    /**
-     * A late start is harmless, because it changes no document that was written after the request.
-     */
+    /** A late start is harmless, because its start sequences were read while the client waited. */
     @Override
     public List<CommandTarget> listTargets(ClusterState state) {
       return List.of();
@@ -95,7 +97,7 @@ final class ByQueryCommands {
             }
             ByQueryState advanced =
                 current.withCheckpoint(
-                    current.cancelled() ? current.checkpoint().createIdleSuccessor() : next,
+                    current.isStopped() ? current.checkpoint().createIdleSuccessor() : next,
                     increment);
             return task.withByQuery(advanced).withProgress(computeProgress(advanced));
           });
@@ -129,7 +131,8 @@ final class ByQueryCommands {
       return updateRunningTask(
           state,
           taskId,
-          (task, current) -> {
+          (task, last) -> {
+            ByQueryState current = addUnseenConflicts(last);
             String phase =
                 current.cancelled()
                     ? "cancelled"
@@ -143,6 +146,29 @@ final class ByQueryCommands {
     }
   }
 
+  /**
+   * After a complete scan, each match of the start that is not counted was edited or deleted. Only
+   * a pinned plan has a total without later documents.
+   */
+  private static ByQueryState addUnseenConflicts(ByQueryState state) {
+    Plan plan = Objects.requireNonNull(state.plan());
+    long unseenCount = state.totalCount() - state.result().countDocuments();
+    if (unseenCount <= 0 || state.isStopped() || plan.targets().getFirst().pin() == null) {
+      return state;
+    }
+    Failure failure =
+        Failure.of(
+            plan.targets().stream().map(Target::indexName).collect(Collectors.joining(",")),
+            null,
+            new CedarlineException(
+                ErrorType.VERSION_CONFLICT,
+                "version conflict, %d matches were edited or deleted after the task started"
+                    .formatted(unseenCount)));
+    List<Failure> failures = plan.spec().abortsOnConflict() ? List.of(failure) : List.of();
+    return state.withCheckpoint(
+        state.checkpoint(), new Result(0, 0, unseenCount, 0, 0, 0, 0, failures));
+  }
+
   private static ClusterState updateRunningTask(
       ClusterState state, String taskId, BiFunction<Task, ByQueryState, Task> updater) {
     Task task = state.tasks().get(taskId);
@@ -154,9 +180,7 @@ final class ByQueryCommands {
   }
 
   private static Task.Progress computeProgress(ByQueryState state) {
-    Result result = state.result();
-    double finishedCount =
-        (double) (result.changedCount() + result.noopCount() + result.conflictCount());
+    double finishedCount = (double) state.result().countDocuments();
     return Task.Progress.of(
         "writing", Math.min(1, finishedCount / Math.max(1, state.totalCount())), 0, 0);
   }
@@ -198,6 +222,31 @@ final class ByQueryCommands {
     return indices.stream()
         .filter(index -> missingOriginalUuids.contains(index.findOriginalUuid()))
         .toList();
+  }
+
+  /**
+   * Throws a 422 if an index of {@code keyedTasks} is gone without a restore, and one of {@code
+   * indices} is new to them, because their counts would then seem to describe that one.
+   */
+  static void rejectSuccessors(
+      List<Task> keyedTasks, List<IndexMetadata> indices, ClusterState state) {
+    Set<UUID> originalUuids = new HashSet<>();
+    for (Task task : keyedTasks) {
+      originalUuids.addAll(
+          Objects.requireNonNull(Objects.requireNonNull(task.byQuery()).requestKey())
+              .originalUuids());
+    }
+    Set<UUID> existingUuids = new HashSet<>();
+    state.indices().values().forEach(index -> existingUuids.add(index.findOriginalUuid()));
+    for (IndexMetadata index : indices) {
+      if (!originalUuids.contains(index.findOriginalUuid())
+          && !existingUuids.containsAll(originalUuids)) {
+        throw new CedarlineException(
+            StoredOutcomes.KEY_REUSED,
+            "the idempotency key belongs to task [%s], which ran on an index that has been deleted, and not on index [%s]; use a new key"
+                .formatted(keyedTasks.getLast().id(), index.name()));
+      }
+    }
   }
 
   static void checkAdmission(ClusterState state, boolean hasKey, long epochMillis) {

@@ -20,6 +20,7 @@ import io.cedarline.metadata.state.ByQueryState.Match;
 import io.cedarline.metadata.state.ByQueryState.Plan;
 import io.cedarline.metadata.state.ByQueryState.Result;
 import io.cedarline.metadata.state.ByQueryState.Target;
+import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.Task;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.writecoordination.DocumentCoordinator;
@@ -65,6 +66,7 @@ final class ByQueryRunner {
 
   private @Nullable BatchWriter writer;
   private long writerCheckpointNumber = -1;
+  private long driftCheckpointNumber = -1;
   private long batchStartNanos;
   private int lastBatchSize;
   private int pageSizeLimit = Integer.MAX_VALUE;
@@ -97,13 +99,14 @@ final class ByQueryRunner {
   }
 
   private void runSteps() {
-    Task task = metadata.getState().tasks().get(taskId);
+    ClusterState cluster = metadata.getState();
+    Task task = cluster.tasks().get(taskId);
     if (task == null || task.isCompleted() || lease.hasPassed()) {
       isRunning.set(false);
       return;
     }
-    completedFuture(Objects.requireNonNull(task.byQuery()))
-        .thenComposeAsync(this::runStep, executor)
+    completedFuture(task)
+        .thenComposeAsync(_ -> runStep(task, cluster), executor)
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
@@ -119,14 +122,24 @@ final class ByQueryRunner {
             });
   }
 
-  private CompletableFuture<Void> runStep(ByQueryState state) {
+  private CompletableFuture<Void> runStep(Task task, ClusterState cluster) {
+    ByQueryState state = Objects.requireNonNull(task.byQuery());
     Plan plan = Objects.requireNonNull(state.plan());
+    if (driftCheckpointNumber != state.checkpoint().number()
+        && state.result().failures().isEmpty()) {
+      Optional<Failure> drift = QueryDrift.findFailure(task, cluster);
+      if (drift.isPresent()) {
+        return submitCheckpoint(
+            Result.ofFailure(drift.get()), state.checkpoint().createIdleSuccessor());
+      }
+      driftCheckpointNumber = state.checkpoint().number();
+    }
     if (!state.checkpoint().batch().isEmpty()) {
-      return writeBatch(state, plan);
+      return writeBatch(state, plan, cluster);
     }
     if (state.cancelled()
         || state.checkpoint().targetIndex() == plan.targets().size()
-        || countAllowedWrites(plan, state.result()) == 0) {
+        || countAllowedWrites(state, state.result()) <= 0) {
       return completeTask(plan);
     }
     long delayMillis = Math.min(THROTTLE_POLL_MILLIS, computeThrottleDelayMillis(state));
@@ -134,13 +147,12 @@ final class ByQueryRunner {
       throttledMillis += delayMillis;
       return Futures.delay(timers, Duration.ofMillis(delayMillis));
     }
-    return readPage(state, plan)
+    return readPage(state, plan, cluster)
         .handle(
             (page, failure) ->
                 failure == null
                     ? submitCheckpoint(
-                        Result.EMPTY,
-                        createCheckpoint(state.checkpoint(), plan, state.result(), page))
+                        Result.EMPTY, createCheckpoint(state, plan, state.result(), page))
                     : handleSearchFailure(
                         state.checkpoint(), plan, Failures.toCedarlineException(failure)))
         .thenCompose(step -> step);
@@ -153,9 +165,10 @@ final class ByQueryRunner {
             - TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - batchStartNanos);
   }
 
-  private static long countAllowedWrites(Plan plan, Result result) {
+  /** The total is at most {@code max_docs}. */
+  private static long countAllowedWrites(ByQueryState state, Result result) {
     return result.failures().isEmpty()
-        ? plan.spec().maxDocumentCount() - result.changedCount() - result.noopCount()
+        ? state.totalCount() - result.changedCount() - result.noopCount()
         : 0;
   }
 
@@ -163,16 +176,16 @@ final class ByQueryRunner {
    * Reads the next page meanwhile. If that fails or the throttle delays it, a later step reads it
    * again.
    */
-  private CompletableFuture<Void> writeBatch(ByQueryState state, Plan plan) {
+  private CompletableFuture<Void> writeBatch(ByQueryState state, Plan plan, ClusterState cluster) {
     Checkpoint checkpoint = state.checkpoint();
     if (writer == null || writerCheckpointNumber != checkpoint.number()) {
-      writer = new BatchWriter(clock, documents, state);
+      writer = new BatchWriter(clock, documents, state, cluster.featureLevel());
       writerCheckpointNumber = checkpoint.number();
       batchStartNanos = clock.getNanoTime();
       lastBatchSize = checkpoint.batch().size();
     }
     CompletableFuture<Optional<List<Match>>> nextPage =
-        readPage(state, plan).handle((page, _) -> Optional.ofNullable(page));
+        readPage(state, plan, cluster).handle((page, _) -> Optional.ofNullable(page));
     return writer
         .writePendingItems()
         .thenCombineAsync(
@@ -185,20 +198,19 @@ final class ByQueryRunner {
                         .map(
                             matches ->
                                 createCheckpoint(
-                                    checkpoint, plan, state.result().addResult(increment), matches))
+                                    state, plan, state.result().addResult(increment), matches))
                         .orElseGet(checkpoint::createIdleSuccessor)),
             executor)
         .thenCompose(step -> step);
   }
 
-  private CompletableFuture<List<Match>> readPage(ByQueryState state, Plan plan) {
+  private CompletableFuture<List<Match>> readPage(
+      ByQueryState state, Plan plan, ClusterState cluster) {
     return completedFuture(plan.targets().get(state.checkpoint().targetIndex()))
         .thenCompose(
             target -> {
               int resultWindow =
-                  MatchScanner.getIndex(metadata.getState(), target)
-                      .parseSettings()
-                      .getMaxResultWindow();
+                  MatchScanner.getIndex(cluster, target).parseSettings().getMaxResultWindow();
               pageSizeLimit =
                   IntStream.of(
                           pageSizeLimit,
@@ -208,7 +220,8 @@ final class ByQueryRunner {
                               MAX_BATCH_OPERATION_BYTES, plan.spec().encodedOperation().length()))
                       .min()
                       .orElseThrow();
-              return scanner.readPage(plan, target, state.checkpoint().afterId(), pageSizeLimit);
+              return scanner.readPage(
+                  plan, target, cluster, state.checkpoint().afterId(), pageSizeLimit);
             });
   }
 
@@ -222,15 +235,15 @@ final class ByQueryRunner {
     } else if (type.status() < ErrorType.REJECTED.status() || type.equals(ErrorType.INTERNAL)) {
       Failure failure =
           Failure.of(plan.targets().get(checkpoint.targetIndex()).indexName(), null, error);
-      return submitCheckpoint(
-          new Result(0, 0, 0, 0, 0, 0, 0, List.of(failure)), checkpoint.createIdleSuccessor());
+      return submitCheckpoint(Result.ofFailure(failure), checkpoint.createIdleSuccessor());
     }
     searchRetryCount++;
     return CompletableFuture.failedFuture(error);
   }
 
   private Checkpoint createCheckpoint(
-      Checkpoint current, Plan plan, Result result, List<Match> page) {
+      ByQueryState state, Plan plan, Result result, List<Match> page) {
+    Checkpoint current = state.checkpoint();
     if (page.isEmpty()) {
       return new Checkpoint(current.number() + 1, current.targetIndex() + 1, null, List.of(), "");
     }
@@ -239,7 +252,7 @@ final class ByQueryRunner {
     String afterId = current.afterId();
     int idLength = 0;
     for (Match match : page) {
-      if (batch.size() >= countAllowedWrites(plan, result) || idLength >= MAX_BATCH_ID_LENGTH) {
+      if (batch.size() >= countAllowedWrites(state, result) || idLength >= MAX_BATCH_ID_LENGTH) {
         break;
       }
       afterId = match.id();

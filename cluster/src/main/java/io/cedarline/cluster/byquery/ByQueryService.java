@@ -1,27 +1,21 @@
 package io.cedarline.cluster.byquery;
 
-import io.cedarline.common.codec.Codec;
-import io.cedarline.common.codec.Empty;
+import io.cedarline.cluster.backup.BackupService;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import io.cedarline.common.id.HashRange;
-import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
-import io.cedarline.common.transport.Lane;
+import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.distributedsearch.SearchService;
 import io.cedarline.metadata.group.ClusterController;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.routing.Deadline;
 import io.cedarline.metadata.routing.Failures;
 import io.cedarline.metadata.routing.ShardRouter;
-import io.cedarline.metadata.routing.ShardRpc;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.RequestKey;
-import io.cedarline.metadata.state.ByQueryState.Target;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.Task;
@@ -42,15 +36,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class ByQueryService {
-  private static final ShardRpc<Empty, Long> READ_NEXT_SEQUENCE =
-      new ShardRpc<>(
-          "by_query.read_next_sequence", Lane.WRITE, Empty.CODEC, Codec.ofJson(Long.class));
-
   private final Clock clock;
   private final MetadataClient metadata;
-  private final ShardRouter router;
-  private final DocumentCoordinator documents;
-  private final MatchScanner scanner;
+  private final TaskPlanner planner;
   private final ByQueryController controller;
 
   public ByQueryService(
@@ -59,20 +47,19 @@ public final class ByQueryService {
       MetadataClient metadata,
       ShardRouter router,
       DocumentCoordinator documents,
-      SearchService search) {
+      SearchService search,
+      BackupService backups) {
     this.clock = runtime.getClock();
     this.metadata = metadata;
-    this.router = router;
-    this.documents = documents;
-    scanner = new MatchScanner(search);
+    MatchScanner scanner = new MatchScanner(search);
+    planner =
+        new TaskPlanner(
+            clock, runtime.getExecutor(WorkerPool.READ), router, documents, backups, scanner);
     controller =
         new ByQueryController(
             taskId -> new ByQueryRunner(taskId, runtime, timers, metadata, documents, scanner));
     ByQueryCommands.TYPES.forEach(metadata::registerCommand);
-    router.register(
-        READ_NEXT_SEQUENCE,
-        (replica, _) ->
-            replica.awaitCommittedState().thenApply(_ -> replica.getFeedState().nextSequence()));
+    planner.registerHandler();
   }
 
   public ClusterController getController() {
@@ -83,12 +70,11 @@ public final class ByQueryService {
    * Completes with the new task, or with the task of an earlier request with the same key.
    *
    * @param resolver selects the indices of the request's expression
-   * @param credentialCheck runs once this node has the latest cluster state
    */
   public CompletableFuture<Task> startTask(
       ByQueryRequest request,
       Function<ClusterState, List<IndexMetadata>> resolver,
-      Runnable credentialCheck,
+      Requester requester,
       Duration timeout) {
     Deadline deadline = Deadline.after(clock, timeout);
     String taskId = TaskService.generateTaskId(metadata);
@@ -103,7 +89,7 @@ public final class ByQueryService {
         .readLatestState(timeout)
         .thenCompose(
             state -> {
-              credentialCheck.run();
+              requester.checkCredential();
               List<Task> earlierTasks = taskFinder.apply(state);
               List<IndexMetadata> indices =
                   earlierTasks.isEmpty()
@@ -114,7 +100,11 @@ public final class ByQueryService {
               }
               ByQueryCommands.checkAdmission(state, keyText != null, clock.getEpochMillis());
               return createInitialState(
-                      request, createRequestKey(keyText, digest, indices), indices, deadline)
+                      request,
+                      createRequestKey(keyText, digest, indices),
+                      indices,
+                      requester,
+                      deadline)
                   .thenCompose(
                       initial ->
                           submitStart(
@@ -131,12 +121,15 @@ public final class ByQueryService {
 
   private static List<IndexMetadata> resolveReplacements(
       List<Task> tasks, ClusterState state, Function<ClusterState, List<IndexMetadata>> resolver) {
+    List<IndexMetadata> indices;
     try {
-      return ByQueryCommands.listReplacements(tasks, resolver.apply(state));
+      indices = resolver.apply(state);
     } catch (CedarlineException _) {
       // A retry gets its task also after the index's deletion.
       return List.of();
     }
+    ByQueryCommands.rejectSuccessors(tasks, indices, state);
+    return ByQueryCommands.listReplacements(tasks, indices);
   }
 
   private CompletableFuture<ClusterState> submitStart(
@@ -185,64 +178,39 @@ public final class ByQueryService {
   }
 
   /**
-   * The refresh makes every version below the start sequences searchable. The count validates the
-   * query.
+   * A client that has left may have continued on another node, and then have written again. One
+   * that still waits after the start sequences were read has no write below them that followed its
+   * request.
    */
   private CompletableFuture<ByQueryState> createInitialState(
       ByQueryRequest request,
       @Nullable RequestKey key,
       List<IndexMetadata> indices,
+      Requester requester,
       Deadline deadline) {
-    return Futures.collectAll(
-            indices.stream()
-                .map(
-                    index ->
-                        readTarget(index, deadline)
-                            .thenCompose(
-                                target ->
-                                    documents
-                                        .refresh(index, deadline.getRemaining())
-                                        .thenApply(_ -> target)))
-                .toList())
+    return planner
+        .readTargets(indices, deadline)
         .thenCompose(
-            targets -> {
-              ByQueryState.Plan plan =
-                  new ByQueryState.Plan(request.toSpec(), targets, clock.getEpochMillis());
-              return scanner
-                  .countMatches(plan)
-                  .thenApply(
-                      matchCount ->
-                          new ByQueryState(
-                              key,
-                              Math.min(matchCount, request.maxDocumentCount()),
-                              request.documentsPerSecond(),
-                              false,
-                              ByQueryState.Result.EMPTY,
-                              plan,
-                              ByQueryState.Checkpoint.INITIAL));
-            });
-  }
-
-  private CompletableFuture<Target> readTarget(IndexMetadata index, Deadline deadline) {
-    return router
-        .callLeaders(
-            index.uuid(),
-            HashRange.ALL,
-            READ_NEXT_SEQUENCE,
-            _ -> Empty.INSTANCE,
-            deadline.getRemaining())
+            targets ->
+                metadata
+                    .readLatestState(deadline.getRemaining())
+                    .thenCombine(requester.confirmConnection(), (state, _) -> state)
+                    .thenCompose(
+                        state -> {
+                          requester.checkCredential();
+                          return planner.createPlan(
+                              request.toSpec(), targets, requester.getName(), state, deadline);
+                        }))
         .thenApply(
-            results ->
-                new Target(
-                    index.uuid(),
-                    index.name(),
-                    new RangePositions(
-                        results.stream()
-                            .map(
-                                result ->
-                                    new RangePositions.Entry(
-                                        result.shardId().range(), result.value()))
-                            .toList())));
+            counted ->
+                new ByQueryState(
+                    key,
+                    Math.min(counted.matchCount(), request.maxDocumentCount()),
+                    request.documentsPerSecond(),
+                    false,
+                    ByQueryState.Result.EMPTY,
+                    counted.plan(),
+                    ByQueryState.Checkpoint.INITIAL));
   }
 
   /** Completes once no further batch can start. The task completes after its current batch. */

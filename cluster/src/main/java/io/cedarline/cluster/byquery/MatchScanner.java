@@ -1,20 +1,23 @@
 package io.cedarline.cluster.byquery;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.distributedsearch.SearchOptions;
 import io.cedarline.distributedsearch.SearchResponse;
 import io.cedarline.distributedsearch.SearchService;
 import io.cedarline.metadata.state.ByQueryState.Match;
+import io.cedarline.metadata.state.ByQueryState.Pin;
 import io.cedarline.metadata.state.ByQueryState.Plan;
 import io.cedarline.metadata.state.ByQueryState.Target;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.IndexNames;
+import io.cedarline.search.compile.QueryPin;
+import io.cedarline.search.compile.RangeExpansions;
+import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
 import java.util.List;
 import java.util.Objects;
@@ -24,16 +27,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches for a task's matches in id order. It pins no view, so any node can continue a scan. */
 record MatchScanner(SearchService search) {
-  CompletableFuture<Long> countMatches(Plan plan) {
+  /** With a pin, the count omits the documents that were created since the start. */
+  CompletableFuture<Long> countMatches(Plan plan, Target target, ClusterState state) {
     return runSearch(
         plan,
-        plan.targets(),
+        target,
         Json.MAPPER.createObjectNode().put("size", 0).put("track_total_hits", true),
+        createPinOptions(target, state, target.startSequences()),
         SearchResponse::matchCount);
   }
 
+  /** Completes with the terms that a search for the query would use now. */
+  CompletableFuture<List<RangeExpansions>> readExpansions(
+      Plan plan, Target target, IndexDefinition definition) {
+    return runSearch(
+        plan,
+        target,
+        Json.MAPPER.createObjectNode().put("size", 0),
+        InternalOptions.ofProbe(new QueryPin(definition, List.of(), null).toJson()),
+        response ->
+            RangeExpansions.mergeParts(
+                response.aggregations().stream().map(RangeExpansions::decode).toList()));
+  }
+
+  /** {@code plan} and {@code target} must be those of {@code state}. */
   CompletableFuture<List<Match>> readPage(
-      Plan plan, Target target, @Nullable String afterId, int pageSize) {
+      Plan plan, Target target, ClusterState state, @Nullable String afterId, int pageSize) {
     ObjectNode body =
         Json.MAPPER
             .createObjectNode()
@@ -47,8 +66,9 @@ record MatchScanner(SearchService search) {
     }
     return runSearch(
         plan,
-        List.of(target),
+        target,
         body,
+        createPinOptions(target, state, null),
         response ->
             response.hits().stream()
                 .map(
@@ -60,17 +80,30 @@ record MatchScanner(SearchService search) {
                 .toList());
   }
 
+  private static @Nullable InternalOptions createPinOptions(
+      Target target, ClusterState state, @Nullable RangePositions startSequences) {
+    Pin pin = target.pin();
+    if (pin == null) {
+      return null;
+    }
+    IndexDefinition definition = target.findDefinition(getIndex(state, target));
+    return InternalOptions.ofPin(
+        new QueryPin(definition, pin.expansions(), startSequences).toJson());
+  }
+
   private <T> CompletableFuture<T> runSearch(
-      Plan plan, List<Target> targets, ObjectNode body, Function<SearchResponse, T> reader) {
-    body.set(
-        "query",
-        Json.parseObject(plan.spec().queryJson().getBytes(UTF_8), ErrorType.PARSING, "[query]"));
+      Plan plan,
+      Target target,
+      ObjectNode body,
+      @Nullable InternalOptions options,
+      Function<SearchResponse, T> reader) {
+    body.set("query", plan.spec().parseQueryJson());
     SearchRequest request = SearchRequest.parse(body, plan.nowMillis());
     MemoryAccount memory = search.getMemoryPool().openAccount("a by-query task", 0);
     return search
         .search(
-            state -> targets.stream().map(target -> getIndex(state, target)).toList(),
-            request,
+            state -> List.of(getIndex(state, target)),
+            options == null ? request : request.withInternalOptions(options),
             new SearchOptions(null, false, false, () -> false),
             memory)
         .thenApply(reader)

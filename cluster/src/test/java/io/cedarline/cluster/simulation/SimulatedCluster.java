@@ -99,10 +99,15 @@ public final class SimulatedCluster {
 
   /** Returns a cluster of one node that supports only feature level 2. */
   public static SimulatedCluster startAtSecondLevel(long seed) {
+    return startAtLevel(seed, FeatureLevel.SECOND);
+  }
+
+  /** Returns a cluster of one node that supports only {@code level}. */
+  public static SimulatedCluster startAtLevel(long seed, int level) {
     SimulatedCluster cluster = new SimulatedCluster(seed, Options.createDefault(1));
     SimulatedNode node = cluster.addNode(null);
     node.kill();
-    node.setSupportedLevels(new LevelRange(FeatureLevel.SECOND, FeatureLevel.SECOND));
+    node.setSupportedLevels(new LevelRange(level, level));
     node.start();
     cluster.awaitStartup();
     cluster.await(node.getProcess().bootstrap(List.of()));

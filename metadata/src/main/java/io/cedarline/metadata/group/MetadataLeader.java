@@ -21,6 +21,7 @@ import io.cedarline.metadata.routing.NodeQueries;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.StateDelta;
+import io.cedarline.metadata.task.ByQueryGuard;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.search.mapping.IndexSchema;
@@ -258,8 +259,9 @@ final class MetadataLeader {
 
   private ClusterState applyCommand(Request request, ClusterState state, boolean isRequested) {
     long epochMillis = clock.getEpochMillis();
-    ClusterState fenced =
-        FencePlanner.addFences(state, request.command.apply(state, epochMillis), isRequested);
+    ClusterState applied = request.command.apply(state, epochMillis);
+    ClusterState guarded = new ByQueryGuard(state, applied, isRequested).protectTasks();
+    ClusterState fenced = FencePlanner.addFences(state, guarded, isRequested);
     DefinitionBudget.LOCAL.checkGrowth(state, fenced);
     checkFieldTypes(state, fenced);
     return new WriteHistoryPlanner(state, fenced, epochMillis).updateHistories();

@@ -1,8 +1,21 @@
 package io.cedarline.metadata.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.json.Json;
 import io.cedarline.common.text.Utf8;
+import io.cedarline.search.compile.RangeExpansions;
+import io.cedarline.search.dependency.Inputs;
+import io.cedarline.search.dependency.QueryDependencies;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.query.QueryParser;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -50,16 +63,70 @@ public record ByQueryState(
       boolean abortsOnConflict,
       long maxDocumentCount,
       int batchSize,
-      boolean refreshes) {}
+      boolean refreshes) {
+    public ObjectNode parseQueryJson() {
+      return Json.parseObject(queryJson.getBytes(UTF_8), ErrorType.PARSING, "[query]");
+    }
+
+    /** Returns what decides whether a document matches under {@code definition}. */
+    public Inputs classifyMatches(IndexDefinition definition) {
+      return QueryDependencies.classifyQuery(
+              QueryParser.parse(parseQueryJson()), IndexSchema.of(definition))
+          .matches();
+    }
+  }
 
   /**
    * A document whose sequence number reaches {@code startSequences} was written after the task's
    * start.
+   *
+   * @param pin null if the task started below feature level 4
    */
-  public record Target(UUID indexUuid, String indexName, RangePositions startSequences) {}
+  public record Target(
+      UUID indexUuid,
+      String indexName,
+      RangePositions startSequences,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Pin pin) {
+    /** Returns the definition by which the query is compiled in this target's {@code index}. */
+    public IndexDefinition findDefinition(IndexMetadata index) {
+      return pin == null || pin.definition == null ? index.definition() : pin.definition;
+    }
 
-  /** Every search of the task evaluates {@code now} as {@code nowMillis}. */
-  public record Plan(Spec spec, List<Target> targets, long nowMillis) {}
+    public Target withPin(Pin newPin) {
+      return new Target(indexUuid, indexName, startSequences, newPin);
+    }
+  }
+
+  /**
+   * The meaning of the query in one index at the start.
+   *
+   * @param definition null while it equals the active definition of the index
+   * @param hasOutdatedValues whether a document may be indexed under an earlier mapping of a field
+   *     of the query, so that any rollover can change the matches
+   */
+  public record Pin(
+      @Nullable IndexDefinition definition,
+      List<RangeExpansions> expansions,
+      boolean hasOutdatedValues) {
+    public Pin withDefinition(@Nullable IndexDefinition newDefinition) {
+      return new Pin(newDefinition, expansions, hasOutdatedValues);
+    }
+  }
+
+  /**
+   * Every search of the task evaluates {@code now} as {@code nowMillis}.
+   *
+   * @param credentialName the stored credential that started the task; null below feature level 4
+   */
+  public record Plan(
+      Spec spec,
+      List<Target> targets,
+      long nowMillis,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String credentialName) {
+    public Plan withTargets(List<Target> newTargets) {
+      return new Plan(spec, newTargets, nowMillis, credentialName);
+    }
+  }
 
   /** A document, with the sequence number of the version that matched. */
   public record Match(String id, long sequence, boolean firstVersion) {}
@@ -88,7 +155,7 @@ public record ByQueryState(
     }
   }
 
-  /** An error that ends the task. {@code id} is null if a search failed. */
+  /** An error that ends the task. {@code id} is null unless it concerns one document. */
   public record Failure(
       String indexName, @Nullable String id, int status, String type, String reason) {
     private static final int MAX_REASON_LENGTH = 300;
@@ -116,6 +183,14 @@ public record ByQueryState(
     public static final Result EMPTY = new Result(0, 0, 0, 0, 0, 0, 0, List.of());
     private static final int MAX_FAILURE_COUNT = 10;
 
+    public static Result ofFailure(Failure failure) {
+      return new Result(0, 0, 0, 0, 0, 0, 0, List.of(failure));
+    }
+
+    public long countDocuments() {
+      return changedCount + noopCount + conflictCount;
+    }
+
     public Result addResult(Result other) {
       return new Result(
           changedCount + other.changedCount,
@@ -129,6 +204,12 @@ public record ByQueryState(
               .limit(MAX_FAILURE_COUNT)
               .toList());
     }
+  }
+
+  /** Returns whether no further batch may start. */
+  @JsonIgnore
+  public boolean isStopped() {
+    return cancelled || !result.failures.isEmpty();
   }
 
   public ByQueryState withControls(double newDocumentsPerSecond, boolean isCancelled) {
@@ -145,6 +226,11 @@ public record ByQueryState(
         result.addResult(increment),
         plan,
         next);
+  }
+
+  public ByQueryState withPlan(Plan newPlan) {
+    return new ByQueryState(
+        requestKey, totalCount, documentsPerSecond, cancelled, result, newPlan, checkpoint);
   }
 
   public ByQueryState withoutPlan() {

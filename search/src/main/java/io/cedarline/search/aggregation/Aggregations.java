@@ -69,6 +69,10 @@ public final class Aggregations {
     return fields;
   }
 
+  public AggregationInputs listInputs() {
+    return AggregationInputs.collectInputs(allAggregations);
+  }
+
   public boolean hasTopHits() {
     return allAggregations.stream().anyMatch(TopHitsAggregation.class::isInstance);
   }

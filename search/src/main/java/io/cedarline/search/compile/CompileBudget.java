@@ -29,6 +29,11 @@ public final class CompileBudget {
     this.memory = memory;
   }
 
+  /** Returns a budget with the same memory account. */
+  CompileBudget createEmptyBudget() {
+    return new CompileBudget(memory);
+  }
+
   /** Counts and reserves heap that {@code percolate} holds until the request ends. */
   public void addPercolatedBytes(long byteCount) {
     percolatedByteCount += byteCount;

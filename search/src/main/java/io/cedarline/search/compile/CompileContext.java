@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param nowMillis the value of {@code now} in date math, which the coordinator fixes once
  * @param level the path of the nested objects that the query is about, or {@link NestedPaths#ROOT}
  * @param isSavedQuery whether to refuse what a later mapping update would give another meaning
+ * @param resolver null if fuzzy terms and phrase prefixes expand to the terms of {@code searcher}
  */
 public record CompileContext(
     IndexSchema schema,
@@ -23,7 +24,8 @@ public record CompileContext(
     long nowMillis,
     CompileBudget budget,
     String level,
-    boolean isSavedQuery) {
+    boolean isSavedQuery,
+    TermExpansion.@Nullable Resolver resolver) {
   /** A well-formed request that does not fit the index's mappings. */
   public static final ErrorType QUERY_SHARD = new ErrorType(400, "query_shard_exception");
 
@@ -38,11 +40,11 @@ public record CompileContext(
   /** Likewise, for a request that reserves the documents of {@code percolate} in {@code memory}. */
   public CompileContext(
       IndexSchema schema, IndexSearcher searcher, long nowMillis, MemoryReservation memory) {
-    this(schema, searcher, nowMillis, new CompileBudget(memory), NestedPaths.ROOT, false);
+    this(schema, searcher, nowMillis, new CompileBudget(memory), NestedPaths.ROOT, false, null);
   }
 
   public CompileContext enterSavedQuery() {
-    return new CompileContext(schema, searcher, nowMillis, budget, level, true);
+    return new CompileContext(schema, searcher, nowMillis, budget, level, true, resolver);
   }
 
   public void rejectInSavedQuery(String feature) {
@@ -52,7 +54,22 @@ public record CompileContext(
   }
 
   public CompileContext withLevel(String newLevel) {
-    return new CompileContext(schema, searcher, nowMillis, budget, newLevel, isSavedQuery);
+    return new CompileContext(
+        schema, searcher, nowMillis, budget, newLevel, isSavedQuery, resolver);
+  }
+
+  /**
+   * The result has a budget of its own, because one request may compile its query under several.
+   */
+  CompileContext withPin(IndexSchema pinnedSchema, TermExpansion.Resolver pinnedTerms) {
+    return new CompileContext(
+        pinnedSchema,
+        searcher,
+        nowMillis,
+        budget.createEmptyBudget(),
+        level,
+        isSavedQuery,
+        pinnedTerms);
   }
 
   /**

@@ -18,6 +18,7 @@ import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
@@ -87,16 +88,25 @@ final class PatternQueries {
         selectRewrite(field));
   }
 
-  static Query createFuzzy(FieldType field, String text, Fuzziness fuzziness) {
-    return new FuzzyQuery(
-        new Term(field.getName(), requireStringField(field, "fuzzy").normalize(text)),
-        fuzziness.computeMaxEdits(text),
-        fuzziness.prefixLength(),
-        fuzziness.maxExpansions(),
-        fuzziness.transpositions(),
-        field.isIndexed()
-            ? new FuzzyRewrite(fuzziness.maxExpansions())
-            : MultiTermQuery.DOC_VALUES_REWRITE);
+  static Query createFuzzy(
+      CompileContext context, FieldType field, String text, Fuzziness fuzziness) {
+    FuzzyQuery query =
+        new FuzzyQuery(
+            new Term(field.getName(), requireStringField(field, "fuzzy").normalize(text)),
+            fuzziness.computeMaxEdits(text),
+            fuzziness.prefixLength(),
+            fuzziness.maxExpansions(),
+            fuzziness.transpositions(),
+            field.isIndexed()
+                ? new FuzzyRewrite(fuzziness.maxExpansions())
+                : MultiTermQuery.DOC_VALUES_REWRITE);
+    TermExpansion.Resolver resolver = context.resolver();
+    // Without edits there is one term, and doc values are matched without a limit.
+    return resolver == null || query.getMaxEdits() == 0 || !field.isIndexed()
+        ? query
+        : new TermInSetQuery(
+            field.getName(),
+            resolver.resolveTerms(TermExpansion.ofFuzzyTerm(query, fuzziness.maxExpansions())));
   }
 
   private static Automaton createLiteral(

@@ -25,13 +25,13 @@ final class PhrasePrefixQueries {
 
   /** {@code stream} must have at least one token. */
   static Query createQuery(
-      IndexSearcher searcher, String field, TokenStream stream, int slop, int maxExpansions)
+      CompileContext context, String field, TokenStream stream, int slop, int maxExpansions)
       throws IOException {
     NavigableMap<Integer, List<Term>> positions = readPositions(field, stream);
     Map.Entry<Integer, List<Term>> last = positions.pollLastEntry();
     SortedSet<Term> expansions = new TreeSet<>();
     for (Term prefix : last.getValue()) {
-      addExpansions(searcher, prefix, expansions, maxExpansions);
+      addExpansions(context, prefix, expansions, maxExpansions);
     }
     if (expansions.isEmpty()) {
       return MatchNoDocsQuery.INSTANCE;
@@ -58,16 +58,23 @@ final class PhrasePrefixQueries {
   }
 
   static void addExpansions(
-      IndexSearcher searcher, Term prefix, SortedSet<Term> expansions, int maxExpansions)
+      CompileContext context, Term prefix, SortedSet<Term> expansions, int maxExpansions)
       throws IOException {
-    Collection<BytesRef> terms =
-        searcher instanceof PrefixExpander expander
-            ? expander.expandPrefix(prefix, maxExpansions)
-            : PrefixExpander.readTerms(searcher.getIndexReader(), prefix, maxExpansions);
-    for (BytesRef term : terms) {
+    for (BytesRef term : expandPrefix(context, prefix, maxExpansions)) {
       if (expansions.size() < maxExpansions) {
         expansions.add(new Term(prefix.field(), term));
       }
     }
+  }
+
+  private static Collection<BytesRef> expandPrefix(
+      CompileContext context, Term prefix, int maxExpansions) throws IOException {
+    if (context.resolver() != null) {
+      return context.resolver().resolveTerms(TermExpansion.ofPrefix(prefix, maxExpansions));
+    }
+    IndexSearcher searcher = context.searcher();
+    return searcher instanceof PrefixExpander expander
+        ? expander.expandPrefix(prefix, maxExpansions)
+        : PrefixExpander.readTerms(searcher.getIndexReader(), prefix, maxExpansions);
   }
 }

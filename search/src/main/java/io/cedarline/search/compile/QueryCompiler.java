@@ -86,8 +86,13 @@ public final class QueryCompiler {
                   + " [scroll], and not inside [nested], [wrapper], or the [filter] of [knn],"
                   + " [hybrid] or a function");
       // A search does not compile it, and it has no terms to highlight.
-      case QueryNode.LocalKnn _, QueryNode.Completion _, QueryNode.Spelling _ ->
+      case QueryNode.LocalKnn _,
+          QueryNode.Completion _,
+          QueryNode.Spelling _,
+          QueryNode.ExpansionProbe _ ->
           MatchNoDocsQuery.INSTANCE;
+      case QueryNode.Pinned pinned ->
+          QueryPin.fromJson(pinned.pin()).compileQuery(context, pinned.query());
       case QueryNode.ScoredIds ids -> {
         context.rejectInSavedQuery("[" + QueryNode.ScoredIds.NAME + "]");
         yield reportErrors(
@@ -115,7 +120,8 @@ public final class QueryCompiler {
       case QueryNode.SimpleQueryString text -> SimpleQueryStringCompiler.compile(context, text);
       case QueryNode.Fuzzy(String name, String text, Fuzziness fuzziness) -> {
         context.budget().addFuzzyTerm();
-        yield compilePattern(name, text, f -> PatternQueries.createFuzzy(f, text, fuzziness));
+        yield compilePattern(
+            name, text, f -> PatternQueries.createFuzzy(context, f, text, fuzziness));
       }
       case QueryNode.Match match ->
           match.field().equals(MetadataFields.ID)
@@ -163,7 +169,9 @@ public final class QueryCompiler {
       case QueryNode.DistanceFeature _,
           QueryNode.RankFeature _,
           QueryNode.Completion _,
-          QueryNode.Spelling _ ->
+          QueryNode.Spelling _,
+          QueryNode.Pinned _,
+          QueryNode.ExpansionProbe _ ->
           false;
       case QueryNode.Knn _, QueryNode.Hybrid _, QueryNode.LocalKnn _, QueryNode.ScoredIds _ ->
           false;

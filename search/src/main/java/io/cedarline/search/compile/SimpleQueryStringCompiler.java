@@ -86,7 +86,7 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
     Fuzziness fuzziness = node.fuzziness().withEditCount(editCount);
     fields.forEach(_ -> context.budget().addFuzzyTerm());
     return compilePattern(
-        text, (field, term) -> PatternQueries.createFuzzy(field, term, fuzziness));
+        text, (field, term) -> PatternQueries.createFuzzy(context, field, term, fuzziness));
   }
 
   @Override

@@ -170,7 +170,7 @@ class TextQueryBuilder extends QueryBuilder {
         () -> {
           Fuzziness fuzziness = options.fuzziness();
           if (fuzziness != null) {
-            return PatternQueries.createFuzzy(target, term.utf8ToString(), fuzziness);
+            return PatternQueries.createFuzzy(context, target, term.utf8ToString(), fuzziness);
           }
           if (target instanceof TextFieldType textField) {
             textField.requireIndexed();
@@ -231,8 +231,7 @@ class TextQueryBuilder extends QueryBuilder {
   private Collection<Term> expandPrefix(Term prefix) {
     SortedSet<Term> expansions = new TreeSet<>();
     try {
-      PhrasePrefixQueries.addExpansions(
-          context.searcher(), prefix, expansions, options.maxExpansions());
+      PhrasePrefixQueries.addExpansions(context, prefix, expansions, options.maxExpansions());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -246,7 +245,7 @@ class TextQueryBuilder extends QueryBuilder {
   private Query analyzePhrasePrefix(TokenStream stream, int slop) throws IOException {
     return disablePruning(
         PhrasePrefixQueries.createQuery(
-            context.searcher(), field.getName(), stream, slop, options.maxExpansions()));
+            context, field.getName(), stream, slop, options.maxExpansions()));
   }
 
   /**

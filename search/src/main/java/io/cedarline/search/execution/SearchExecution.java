@@ -9,10 +9,13 @@ import io.cedarline.search.aggregation.SearchScope;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.compile.MinScoreQuery;
 import io.cedarline.search.compile.QueryCompiler;
+import io.cedarline.search.compile.QueryPin;
 import io.cedarline.search.compile.QueryRewriter;
+import io.cedarline.search.compile.RangeExpansions;
 import io.cedarline.search.completion.CompletionOptions;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.FieldType;
+import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.memory.LuceneMemory;
 import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.query.QueryParser;
@@ -94,6 +97,9 @@ final class SearchExecution {
           new SpellingReader(context, union.getReader(), memory).readCounts(spelling.request());
       return new QueryResult(0, Float.NaN, List.of(), counts, false);
     }
+    if (request.query() instanceof QueryNode.ExpansionProbe probe) {
+      return new QueryResult(0, Float.NaN, List.of(), readExpansions(probe), false);
+    }
     Query query = compileMainQuery();
     QueryNode postFilter = request.postFilter();
     Query hitQuery =
@@ -138,6 +144,18 @@ final class SearchExecution {
         hits,
         aggregated == null ? null : aggregated.partialResult(),
         evaluator.hasTimedOut());
+  }
+
+  private byte[] readExpansions(QueryNode.ExpansionProbe probe) {
+    RangeExpansions expansions =
+        RangeExpansions.readExpansions(
+            probe.query(),
+            IndexSchema.of(QueryPin.fromJson(probe.pin()).definition()),
+            union.getReader(),
+            targets.stream().map(SearchTarget::range).toList());
+    byte[] json = expansions.encode();
+    memory.reserve(json.length);
+    return json;
   }
 
   private boolean isOmitted(SortClause clause) {

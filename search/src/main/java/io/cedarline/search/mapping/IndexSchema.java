@@ -225,6 +225,14 @@ public final class IndexSchema {
         || MappingChanges.affectExistingSources(previous.parseMappingsJson(), parseMappingsJson());
   }
 
+  /**
+   * Returns whether {@code later}, of the same generation, analyses queries as this schema does.
+   */
+  public boolean hasSameSearchAnalysis(IndexSchema later) {
+    return settings.hasSameAnalysis(later.settings)
+        && !MappingChanges.affectSearchAnalyzers(parseMappingsJson(), later.parseMappingsJson());
+  }
+
   ObjectNode parseMappingsJson() {
     return parseMappingsJson(definition.mappingsJson());
   }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 final class MappingChanges {
   private static final String PROPERTIES = "properties";
   private static final String DYNAMIC = "dynamic";
-  private static final List<String> SEARCH_ONLY_PARAMETERS =
+  static final List<String> SEARCH_ONLY_PARAMETERS =
       List.of("meta", "search_analyzer", "search_quote_analyzer", "eager_global_ordinals");
 
   private MappingChanges() {}

@@ -169,6 +169,15 @@ public sealed interface QueryNode {
   /** Counts terms for a suggester, and matches nothing. It is always the whole query. */
   record Spelling(JsonNode request) implements QueryNode {}
 
+  /** {@code query} under the JSON of a {@code QueryPin}. It is always the whole query. */
+  record Pinned(QueryNode query, JsonNode pin) implements QueryNode {}
+
+  /**
+   * Reads the terms to which {@code query} expands under the definition of {@code pin}, and matches
+   * nothing. It is always the whole query.
+   */
+  record ExpansionProbe(QueryNode query, JsonNode pin) implements QueryNode {}
+
   record GeoDistance(String field, GeoPoint center, double meters, boolean ignoreUnmapped)
       implements QueryNode {}
 

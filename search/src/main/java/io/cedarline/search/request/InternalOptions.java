@@ -19,13 +19,17 @@ import org.jspecify.annotations.Nullable;
  * @param knn makes the query the filter of a search for nearest neighbors
  * @param completion a {@code completion} suggestion that replaces the query
  * @param spelling a {@code SpellingRequest} that replaces the query
+ * @param pin a {@code QueryPin} for the query, from feature level 4 on
+ * @param probe likewise, but the search returns the query's expansions instead of its matches
  */
 public record InternalOptions(
     QueryNode.@Nullable CollapseGroup collapseGroup,
     CollectionOptions collection,
     @Nullable KnnOptions knn,
     @Nullable JsonNode completion,
-    @Nullable JsonNode spelling) {
+    @Nullable JsonNode spelling,
+    @Nullable JsonNode pin,
+    @Nullable JsonNode probe) {
   static final String KEY = "_internal";
   public static final InternalOptions NONE = new InternalOptions(null, CollectionOptions.DEFAULT);
 
@@ -34,19 +38,27 @@ public record InternalOptions(
 
   public InternalOptions(
       QueryNode.@Nullable CollapseGroup collapseGroup, CollectionOptions collection) {
-    this(collapseGroup, collection, null, null, null);
+    this(collapseGroup, collection, null, null, null, null, null);
   }
 
   public static InternalOptions ofKnn(KnnOptions knn) {
-    return new InternalOptions(null, CollectionOptions.DEFAULT, knn, null, null);
+    return new InternalOptions(null, CollectionOptions.DEFAULT, knn, null, null, null, null);
   }
 
   public static InternalOptions ofCompletion(JsonNode suggestion) {
-    return new InternalOptions(null, CollectionOptions.DEFAULT, null, suggestion, null);
+    return new InternalOptions(null, CollectionOptions.DEFAULT, null, suggestion, null, null, null);
   }
 
   public static InternalOptions ofSpelling(JsonNode request) {
-    return new InternalOptions(null, CollectionOptions.DEFAULT, null, null, request);
+    return new InternalOptions(null, CollectionOptions.DEFAULT, null, null, request, null, null);
+  }
+
+  public static InternalOptions ofPin(JsonNode pin) {
+    return new InternalOptions(null, CollectionOptions.DEFAULT, null, null, null, pin, null);
+  }
+
+  public static InternalOptions ofProbe(JsonNode pin) {
+    return new InternalOptions(null, CollectionOptions.DEFAULT, null, null, null, null, pin);
   }
 
   public static InternalOptions ofCollapseGroup(String field, JsonNode key) {
@@ -68,7 +80,9 @@ public record InternalOptions(
                     : null),
             options.find("knn", KnnOptions::fromJson),
             options.find("completion"),
-            options.find("spelling"));
+            options.find("spelling"),
+            options.find("pin"),
+            options.find("probe"));
     options.rejectUnreadKeys();
     return result;
   }
@@ -91,11 +105,23 @@ public record InternalOptions(
     if (spelling != null) {
       json.set("spelling", spelling);
     }
+    if (pin != null) {
+      json.set("pin", pin);
+    }
+    if (probe != null) {
+      json.set("probe", probe);
+    }
     return json.put(SECOND_LEVEL_KEY, true);
   }
 
   /** The query of a group's search is a {@code bool} with at most one {@code must} clause. */
   QueryNode restrictQuery(QueryNode query) {
+    if (pin != null) {
+      return new QueryNode.Pinned(query, pin);
+    }
+    if (probe != null) {
+      return new QueryNode.ExpansionProbe(query, probe);
+    }
     if (spelling != null) {
       return new QueryNode.Spelling(spelling);
     }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.byquery.ByQueryRequest;
 import io.cedarline.cluster.byquery.ByQueryService;
+import io.cedarline.cluster.byquery.Requester;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
@@ -45,6 +46,23 @@ public record ByQueryRoutes(ByQueryService byQuery, TaskService tasks, NodeInfo 
   private static final int DEFAULT_BATCH_SIZE = 1_000;
   private static final int MAX_BATCH_SIZE = 10_000;
   private static final String RATE_PARAMETER = "requests_per_second";
+
+  private record RestRequester(RestRequest request) implements Requester {
+    @Override
+    public void checkCredential() {
+      request.checkCredential();
+    }
+
+    @Override
+    public String getName() {
+      return request.getPrincipal().name();
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmConnection() {
+      return request.confirmConnection().thenRunAsync(() -> {}, request.getExecutor());
+    }
+  }
 
   public void register(Router router) {
     for (Task.Type type : List.of(Task.Type.UPDATE_BY_QUERY, Task.Type.DELETE_BY_QUERY)) {
@@ -87,7 +105,7 @@ public record ByQueryRoutes(ByQueryService byQuery, TaskService tasks, NodeInfo 
         .startTask(
             parseRequest(request, type),
             indices.createOpenLookup(),
-            request::checkCredential,
+            new RestRequester(request),
             request.getParameters().getDuration("timeout", MetadataClient.DEFAULT_TIMEOUT))
         .thenCompose(
             task ->

@@ -16,6 +16,7 @@ import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.shard.mutation.NameResolution;
 import io.cedarline.shard.mutation.Operation;
+import io.cedarline.shard.mutation.Precondition;
 import io.cedarline.shard.mutation.ReplicaCounts;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.state.ShardState;
@@ -239,10 +240,7 @@ final class ClientEntryBuilder {
     if (requestRefusal != null) {
       return requestRefusal;
     }
-    Optional<WriteOutcome> refusal =
-        checkResolution(mutation)
-            .or(() -> checkKeyTime(mutation.key()))
-            .or(() -> checkKeyTimeFloor(mutation));
+    Optional<WriteOutcome> refusal = checkResolution(mutation).or(() -> checkKeyAge(mutation));
     if (refusal.isPresent()) {
       return refusal.get();
     }
@@ -275,6 +273,12 @@ final class ClientEntryBuilder {
                   .formatted(resolution.stateVersion(), state.shardId(), state.fenceVersion())));
     }
     return Optional.empty();
+  }
+
+  private Optional<WriteOutcome> checkKeyAge(ClientMutation mutation) {
+    return mutation.precondition() instanceof Precondition.TaskMatch
+        ? Optional.empty()
+        : checkKeyTime(mutation.key()).or(() -> checkKeyTimeFloor(mutation));
   }
 
   private static Optional<WriteOutcome> checkKeyTimeFloor(ClientMutation mutation) {

@@ -158,7 +158,11 @@ final class OperationEvaluator {
   }
 
   private static void checkPrecondition(ClientMutation mutation, @Nullable Document current) {
-    if (!(mutation.precondition() instanceof Precondition.Sequence required)
+    Precondition precondition =
+        mutation.precondition() instanceof Precondition.TaskMatch(long sequence)
+            ? new Precondition.Sequence(sequence, Precondition.PRIMARY_TERM)
+            : mutation.precondition();
+    if (!(precondition instanceof Precondition.Sequence required)
         || (current != null
             && required.equals(
                 new Precondition.Sequence(current.sequence(), Precondition.PRIMARY_TERM)))) {

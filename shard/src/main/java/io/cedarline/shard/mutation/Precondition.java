@@ -23,11 +23,18 @@ public sealed interface Precondition {
     public static final long MAX_VERSION = 9_200_000_000_000_000_000L;
   }
 
+  /**
+   * The version that a by-query task has found, from feature level 4 on. No write can meet it
+   * twice, so the age of the task's key does not matter.
+   */
+  record TaskMatch(long sequence) implements Precondition {}
+
   static Precondition read(BinaryReader input) {
     int tag = input.readByte();
     return switch (tag) {
       case 1 -> new Sequence(input.readVarLong(), input.readVarLong());
       case 2 -> new ExternalVersion(input.readVarLong(), input.readBoolean());
+      case 3 -> new TaskMatch(input.readVarLong());
       default -> throw new CorruptDataException("unknown precondition tag " + tag);
     };
   }
@@ -38,6 +45,7 @@ public sealed interface Precondition {
           output.writeByte(1).writeVarLong(required.sequence).writeVarLong(required.primaryTerm);
       case ExternalVersion external ->
           output.writeByte(2).writeVarLong(external.version).writeBoolean(external.allowsEqual);
+      case TaskMatch match -> output.writeByte(3).writeVarLong(match.sequence);
     }
   }
 }

@@ -25,7 +25,7 @@ public record Generations(
     MappingHistory history) {
 
   static final Generations EMPTY = new Generations(null, null, 0, MappingHistory.EMPTY);
-  private static final ErrorType ROLLED_OVER = new ErrorType(409, "index_rolled_over_exception");
+  public static final ErrorType ROLLED_OVER = new ErrorType(409, "index_rolled_over_exception");
 
   /**
    * A generation under construction.

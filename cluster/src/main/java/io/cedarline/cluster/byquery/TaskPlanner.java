@@ -1,0 +1,209 @@
+package io.cedarline.cluster.byquery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cedarline.cluster.backup.BackupService;
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.Empty;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.metadata.group.Resolved;
+import io.cedarline.metadata.routing.Deadline;
+import io.cedarline.metadata.routing.Failures;
+import io.cedarline.metadata.routing.ShardRouter;
+import io.cedarline.metadata.routing.ShardRpc;
+import io.cedarline.metadata.state.ByQueryState.Pin;
+import io.cedarline.metadata.state.ByQueryState.Plan;
+import io.cedarline.metadata.state.ByQueryState.Spec;
+import io.cedarline.metadata.state.ByQueryState.Target;
+import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.IndexMetadata;
+import io.cedarline.search.compile.RangeExpansions;
+import io.cedarline.search.dependency.Dependency;
+import io.cedarline.search.dependency.Inputs;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.IndexedFields;
+import io.cedarline.shard.state.Generations;
+import io.cedarline.writecoordination.DocumentCoordinator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Fixes which documents a new task covers, and what its query means. Thread-safe. */
+record TaskPlanner(
+    Clock clock,
+    Executor executor,
+    ShardRouter router,
+    DocumentCoordinator documents,
+    BackupService backups,
+    MatchScanner scanner) {
+  private static final ShardRpc<Empty, Long> READ_NEXT_SEQUENCE =
+      new ShardRpc<>(
+          "by_query.read_next_sequence", Lane.WRITE, Empty.CODEC, Codec.ofJson(Long.class));
+
+  /** Every checkpoint of the task repeats its plan. */
+  private static final int MAX_EXPANSION_BYTES = 1 << 20;
+
+  /** A plan, and the number of its matches. */
+  record CountedPlan(Plan plan, long matchCount) {}
+
+  void registerHandler() {
+    router.register(
+        READ_NEXT_SEQUENCE,
+        (replica, _) ->
+            replica.awaitCommittedState().thenApply(_ -> replica.getFeedState().nextSequence()));
+  }
+
+  /** Completes with a target for each index, without a pin. */
+  CompletableFuture<List<Target>> readTargets(List<IndexMetadata> indices, Deadline deadline) {
+    return Futures.collectAll(indices.stream().map(index -> readTarget(index, deadline)).toList());
+  }
+
+  private CompletableFuture<Target> readTarget(IndexMetadata index, Deadline deadline) {
+    return router
+        .callLeaders(
+            index.uuid(),
+            HashRange.ALL,
+            READ_NEXT_SEQUENCE,
+            _ -> Empty.INSTANCE,
+            deadline.getRemaining())
+        .thenApply(
+            results ->
+                new Target(
+                    index.uuid(),
+                    index.name(),
+                    new RangePositions(
+                        results.stream()
+                            .map(
+                                result ->
+                                    new RangePositions.Entry(
+                                        result.shardId().range(), result.value()))
+                            .toList()),
+                    null));
+  }
+
+  /**
+   * The refresh makes every version below the start sequences searchable. The count validates the
+   * query.
+   *
+   * @param state read after {@code targets}, so that it maps every field below their start
+   *     sequences
+   */
+  CompletableFuture<CountedPlan> createPlan(
+      Spec spec,
+      List<Target> targets,
+      @Nullable String principalName,
+      ClusterState state,
+      Deadline deadline) {
+    // The key of the configuration is no stored credential, and cannot be deleted through the API.
+    String credentialName =
+        state.featureLevel() >= FeatureLevel.FOURTH
+                && principalName != null
+                && state.credentials().containsKey(principalName)
+            ? principalName
+            : null;
+    CompletableFuture<CountedPlan> result =
+        Futures.collectAll(
+                targets.stream()
+                    .map(target -> MatchScanner.getIndex(state, target))
+                    .map(index -> documents.refresh(index, deadline.getRemaining()))
+                    .toList())
+            .thenApply(
+                _ ->
+                    new CountedPlan(
+                        new Plan(spec, List.of(), clock.getEpochMillis(), credentialName), 0));
+    // One search at a time, because a pattern can name more indices than a node admits searches.
+    for (Target target : targets) {
+      result = result.thenComposeAsync(counted -> addTarget(counted, target, state), executor);
+    }
+    return result.thenApply(TaskPlanner::checkSize);
+  }
+
+  private CompletableFuture<CountedPlan> addTarget(
+      CountedPlan counted, Target unpinned, ClusterState state) {
+    Plan plan = counted.plan;
+    return pinTarget(plan, unpinned, state)
+        .thenCompose(
+            target ->
+                scanner
+                    .countMatches(plan, target, state)
+                    .thenApply(
+                        matchCount -> {
+                          List<Target> targets = new ArrayList<>(plan.targets());
+                          targets.add(target);
+                          return new CountedPlan(
+                              plan.withTargets(targets), counted.matchCount + matchCount);
+                        }));
+  }
+
+  private CompletableFuture<Target> pinTarget(Plan plan, Target target, ClusterState state) {
+    IndexMetadata index = MatchScanner.getIndex(state, target);
+    Inputs inputs = plan.spec().classifyMatches(index.definition());
+    boolean canPin = state.featureLevel() >= FeatureLevel.FOURTH;
+    QueryDrift.findRefusal(inputs, canPin)
+        .ifPresent(
+            refusal -> {
+              throw refusal;
+            });
+    if (!canPin) {
+      return completedFuture(target);
+    }
+    CompletableFuture<List<RangeExpansions>> expansions =
+        inputs.contains(Dependency.TERM_EXPANSIONS)
+            ? scanner.readExpansions(plan, target, index.definition())
+            : completedFuture(RangeExpansions.NONE);
+    return expansions.thenCombine(
+        findOutdatedValues(index, inputs, state),
+        (terms, hasOutdatedValues) ->
+            target.withPin(new Pin(index.definition(), terms, hasOutdatedValues)));
+  }
+
+  /**
+   * Completes with false only if every document is indexed under the current mappings of the
+   * fields.
+   */
+  private CompletableFuture<Boolean> findOutdatedValues(
+      IndexMetadata index, Inputs inputs, ClusterState state) {
+    if (inputs.fieldNames().isEmpty()) {
+      return completedFuture(false);
+    }
+    IndexedFields fields =
+        new IndexedFields(IndexSchema.of(index.definition()), inputs.fieldNames());
+    return backups
+        .exportMappings(Resolved.of(state, _ -> index))
+        .thenApplyAsync(
+            periods ->
+                periods.stream()
+                    .anyMatch(period -> fields.mayDifferIn(IndexSchema.of(period.definition()))),
+            executor)
+        .exceptionallyCompose(
+            failure ->
+                Failures.hasType(failure, Generations.ROLLED_OVER)
+                    ? completedFuture(true)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static CountedPlan checkSize(CountedPlan counted) {
+    long byteCount =
+        counted.plan.targets().stream()
+            .map(Target::pin)
+            .mapToLong(pin -> pin == null ? 0 : Json.toBytes(pin.expansions()).length)
+            .sum();
+    if (byteCount > MAX_EXPANSION_BYTES) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "the fuzzy terms and phrase prefixes of the query expand to %d bytes, but a by-query task can store %d; lower [max_expansions], or name fewer indices"
+              .formatted(byteCount, MAX_EXPANSION_BYTES));
+    }
+    return counted;
+  }
+}

@@ -1,0 +1,146 @@
+package io.cedarline.metadata.task;
+
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.security.Role;
+import io.cedarline.metadata.state.ByQueryState;
+import io.cedarline.metadata.state.ByQueryState.Failure;
+import io.cedarline.metadata.state.ByQueryState.Pin;
+import io.cedarline.metadata.state.ByQueryState.Plan;
+import io.cedarline.metadata.state.ByQueryState.Result;
+import io.cedarline.metadata.state.ByQueryState.Target;
+import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.Credential;
+import io.cedarline.metadata.state.IndexMetadata;
+import io.cedarline.metadata.state.Task;
+import io.cedarline.search.dependency.Dependency;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.IndexedFields;
+import java.util.List;
+
+/**
+ * Keeps the matches of running by-query tasks constant while definitions change, and stops a task
+ * with its credential. The metadata leader applies it to the result of every command.
+ *
+ * @param isRequested false for dynamic mappings and the steps of a rollover, which are never
+ *     refused
+ */
+public record ByQueryGuard(ClusterState previous, ClusterState next, boolean isRequested) {
+
+  /** Returns {@code next} with updated tasks, or throws a 409 if a task cannot survive it. */
+  public ClusterState protectTasks() {
+    ClusterState result = next;
+    for (Task task : next.tasks().values()) {
+      ByQueryState state = task.byQuery();
+      Plan plan = state == null ? null : state.plan();
+      if (state != null && plan != null) {
+        List<Target> targets =
+            plan.targets().stream().map(target -> protectTarget(task, plan, target)).toList();
+        ByQueryState updated = stopIfRevoked(task, state.withPlan(plan.withTargets(targets)), plan);
+        if (!updated.equals(state)) {
+          result = result.toBuilder().putTask(task.withByQuery(updated)).build();
+        }
+      }
+    }
+    return result;
+  }
+
+  private ByQueryState stopIfRevoked(Task task, ByQueryState state, Plan plan) {
+    String name = plan.credentialName();
+    if (name == null || state.isStopped()) {
+      return state;
+    }
+    Credential credential = next.credentials().get(name);
+    if (credential != null
+        && credential.principal().hasRole(Role.READ)
+        && credential.principal().hasRole(Role.WRITE)) {
+      return state;
+    }
+    CedarlineException error =
+        new CedarlineException(
+            ErrorType.FORBIDDEN,
+            "credential [%s], which started the task, was deleted or has lost role [read] or [write]"
+                .formatted(name));
+    if (!previous.tasks().containsKey(task.id())) {
+      throw error;
+    }
+    return state.withCheckpoint(
+        state.checkpoint(), Result.ofFailure(Failure.of(task.indexName(), null, error)));
+  }
+
+  private Target protectTarget(Task task, Plan plan, Target target) {
+    IndexMetadata before = previous.findIndex(target.indexUuid()).orElse(null);
+    IndexMetadata after = next.findIndex(target.indexUuid()).orElse(null);
+    boolean isStart = !previous.tasks().containsKey(task.id());
+    if (before == null
+        || after == null
+        || (!isStart && before.getDefinitions().equals(after.getDefinitions()))) {
+      return target;
+    }
+    IndexDefinition pinned = target.findDefinition(before);
+    if (isStart) {
+      checkStart(plan, target, pinned, after);
+    } else if (isRequested) {
+      checkChange(task, plan, target, pinned, after);
+    }
+    Pin pin = target.pin();
+    return pin == null
+        ? target
+        : target.withPin(pin.withDefinition(pinned.equals(after.definition()) ? null : pinned));
+  }
+
+  private static void checkStart(
+      Plan plan, Target target, IndexDefinition pinned, IndexMetadata index) {
+    if (!survivesRollover(plan, target, pinned, index)) {
+      throw new CedarlineException(
+          Task.CONFLICT,
+          "a rollover of index [%s] could change what the query matches%s; repeat the request after the rollover"
+              .formatted(index.name(), describeLevel(target)));
+    }
+  }
+
+  private static void checkChange(
+      Task task, Plan plan, Target target, IndexDefinition pinned, IndexMetadata index) {
+    if (!survivesRollover(plan, target, pinned, index)
+        || (target.pin() == null && changesSearchAnalysis(plan, pinned, index.definition()))) {
+      throw new CedarlineException(
+          Task.CONFLICT,
+          "the change of index [%s] could change what the running %s task [%s] matches%s; wait for that task, or cancel it"
+              .formatted(index.name(), task.type().getApiName(), task.id(), describeLevel(target)));
+    }
+  }
+
+  private static String describeLevel(Target target) {
+    return target.pin() == null
+        ? ", because its plan is from below feature level " + FeatureLevel.FOURTH
+        : "";
+  }
+
+  /** A rollover also indexes the values that were written before their field was mapped. */
+  private static boolean survivesRollover(
+      Plan plan, Target target, IndexDefinition pinned, IndexMetadata index) {
+    Pin pin = target.pin();
+    if (pin == null) {
+      return index.pendingDefinition() == null;
+    }
+    return index.getDefinitions().stream()
+        .filter(definition -> definition.generation() > pinned.generation())
+        .noneMatch(
+            definition ->
+                pin.hasOutdatedValues()
+                    || listFields(plan, pinned).mayDifferIn(IndexSchema.of(definition)));
+  }
+
+  private static IndexedFields listFields(Plan plan, IndexDefinition pinned) {
+    return new IndexedFields(
+        IndexSchema.of(pinned), plan.spec().classifyMatches(pinned).fieldNames());
+  }
+
+  private static boolean changesSearchAnalysis(
+      Plan plan, IndexDefinition before, IndexDefinition after) {
+    return !IndexSchema.of(before).hasSameSearchAnalysis(IndexSchema.of(after))
+        && plan.spec().classifyMatches(before).contains(Dependency.SEARCH_ANALYSIS);
+  }
+}

@@ -1,0 +1,72 @@
+package io.cedarline.search.compile;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.query.QueryNode;
+import java.util.List;
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a query match an unchanged document as it did at an earlier time, whatever was written or
+ * mapped since. It does not cover term statistics. It maps to JSON, and needs feature level 4.
+ *
+ * @param definition the one by which the query is compiled
+ * @param expansions their ranges cover all hashes
+ * @param startSequences unless null, excludes the documents that were created from there on
+ */
+public record QueryPin(
+    IndexDefinition definition,
+    List<RangeExpansions> expansions,
+    @Nullable RangePositions startSequences) {
+
+  public static QueryPin fromJson(JsonNode json) {
+    return Json.MAPPER.convertValue(json, QueryPin.class);
+  }
+
+  public JsonNode toJson() {
+    return Json.MAPPER.valueToTree(this);
+  }
+
+  Query compileQuery(CompileContext context, QueryNode node) {
+    Query query = compileRanges(context, node);
+    return startSequences == null
+        ? query
+        : addFilter(query, new ExistingDocumentsQuery(startSequences));
+  }
+
+  private Query compileRanges(CompileContext context, QueryNode node) {
+    IndexSchema schema = IndexSchema.of(definition);
+    BooleanQuery.Builder union = new BooleanQuery.Builder();
+    for (RangeExpansions part : expansions) {
+      Query query = new QueryCompiler(context.withPin(schema, part.createResolver())).compile(node);
+      if (expansions.size() == 1) {
+        return query;
+      }
+      union.add(addFilter(query, createRangesQuery(part.ranges())), Occur.SHOULD);
+    }
+    return union.build();
+  }
+
+  private static Query createRangesQuery(List<HashRange> ranges) {
+    BooleanQuery.Builder union = new BooleanQuery.Builder();
+    for (HashRange range : ranges) {
+      union.add(
+          LongPoint.newRangeQuery(MetadataFields.ROUTING_HASH, range.start(), range.end() - 1),
+          Occur.SHOULD);
+    }
+    return union.build();
+  }
+
+  private static Query addFilter(Query query, Query filter) {
+    return new BooleanQuery.Builder().add(query, Occur.MUST).add(filter, Occur.FILTER).build();
+  }
+}

@@ -1,0 +1,26 @@
+package io.cedarline.search.dependency;
+
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * What one part of a result depends on. Only this package modifies the sets.
+ *
+ * @param fieldNames the mapped fields and nested paths that the part's queries read
+ */
+public record Inputs(Set<Dependency> dependencies, SortedSet<String> fieldNames) {
+  static Inputs createEmpty() {
+    return new Inputs(EnumSet.noneOf(Dependency.class), new TreeSet<>());
+  }
+
+  public boolean contains(Dependency dependency) {
+    return dependencies.contains(dependency);
+  }
+
+  void addAll(Inputs other) {
+    dependencies.addAll(other.dependencies);
+    fieldNames.addAll(other.fieldNames);
+  }
+}

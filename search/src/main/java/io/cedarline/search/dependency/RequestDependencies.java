@@ -1,0 +1,160 @@
+package io.cedarline.search.dependency;
+
+import io.cedarline.search.aggregation.AggregationInputs;
+import io.cedarline.search.highlight.HighlightOptions;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.query.QueryNode;
+import io.cedarline.search.query.QueryParser;
+import io.cedarline.search.request.Collapse;
+import io.cedarline.search.request.HitDetails;
+import io.cedarline.search.request.NestedHits;
+import io.cedarline.search.request.Rescore;
+import io.cedarline.search.request.SearchRequest;
+import io.cedarline.search.sort.NestedSort;
+import io.cedarline.search.sort.SortClause;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The inputs of each part of the response to a search of one index. It may name too many, but never
+ * too few. {@link SearchRequest#mayReadClock} covers the time.
+ *
+ * @param matches decide the set of hits, and so the total
+ * @param order decide the order and the scores of the hits
+ * @param aggregations decide the aggregations
+ * @param details decide the highlights and the inner hits of a given hit
+ */
+public record RequestDependencies(
+    Inputs matches, Inputs order, Inputs aggregations, Inputs details) {
+
+  public static RequestDependencies classifyRequest(SearchRequest request, IndexSchema schema) {
+    return new Classifier(schema, request).classifyRequest();
+  }
+
+  /** Returns whether any part of the response has {@code dependency}. */
+  public boolean contains(Dependency dependency) {
+    return Stream.of(matches, order, aggregations, details)
+        .anyMatch(part -> part.contains(dependency));
+  }
+
+  private static final class Classifier {
+    private final IndexSchema schema;
+    private final SearchRequest request;
+    private final QueryDependencies query;
+    private final RequestDependencies result =
+        new RequestDependencies(
+            Inputs.createEmpty(), Inputs.createEmpty(), Inputs.createEmpty(), Inputs.createEmpty());
+
+    Classifier(IndexSchema schema, SearchRequest request) {
+      this.schema = schema;
+      this.request = request;
+      query = classifyQuery(request.query());
+    }
+
+    RequestDependencies classifyRequest() {
+      result.matches.addAll(query.matches());
+      if (request.minScore() != null) {
+        result.matches.addAll(query.scores());
+      }
+      if (request.aggregations() != null) {
+        addAggregations(request.aggregations().listInputs());
+      }
+      Inputs innerHits = query.innerHits();
+      if (request.postFilter() != null) {
+        QueryDependencies filter = classifyQuery(request.postFilter());
+        result.matches.addAll(filter.matches());
+        innerHits.addAll(filter.innerHits());
+      }
+      if (request.size() > 0) {
+        addSort(request.sort(), request.trackScores(), result.order);
+        if (request.rescore() != null) {
+          addRescore(request.rescore());
+        }
+        result.details.addAll(innerHits);
+        if (request.details() != null) {
+          addDetails(request.details());
+        }
+        if (request.collapse() != null) {
+          addGroupHits(request.collapse());
+        }
+      }
+      return result;
+    }
+
+    private QueryDependencies classifyQuery(QueryNode node) {
+      return QueryDependencies.classifyQuery(node, schema);
+    }
+
+    private void addMatchesAndScores(QueryNode node, Inputs part) {
+      QueryDependencies dependencies = classifyQuery(node);
+      part.addAll(dependencies.matches());
+      part.addAll(dependencies.scores());
+    }
+
+    /** Call it before {@code post_filter}, which aggregations ignore, is added to the matches. */
+    private void addAggregations(AggregationInputs inputs) {
+      Inputs part = result.aggregations;
+      part.addAll(result.matches);
+      inputs
+          .filters()
+          .forEach(json -> part.addAll(classifyQuery(QueryParser.parse(json)).matches()));
+      addSort(inputs.hitSorts(), inputs.tracksScores(), part);
+      if (inputs.readsNonMatches()) {
+        part.dependencies().add(Dependency.NON_MATCHING_DOCUMENTS);
+      }
+    }
+
+    private void addSort(List<SortClause> sort, boolean tracksScores, Inputs part) {
+      if (tracksScores || sort.stream().anyMatch(SortClause.Score.class::isInstance)) {
+        part.addAll(query.scores());
+      }
+      addSortFilters(sort, part);
+    }
+
+    private void addSortFilters(List<SortClause> sort, Inputs part) {
+      for (SortClause clause : sort) {
+        NestedSort nested =
+            switch (clause) {
+              case SortClause.Score _, SortClause.Id _, SortClause.DocumentOrder _ -> null;
+              case SortClause.Field field -> field.nested();
+              case SortClause.Distance distance -> distance.nested();
+            };
+        for (; nested != null; nested = nested.inner()) {
+          part.addAll(classifyQuery(nested.filter()).matches());
+        }
+      }
+    }
+
+    private void addRescore(Rescore rescore) {
+      result.order.dependencies().add(Dependency.RANKING);
+      rescore.stages().forEach(stage -> addMatchesAndScores(stage.query(), result.order));
+    }
+
+    private void addDetails(HitDetails details) {
+      addHighlights(details.highlight(), details.query());
+      for (NestedHits hits : details.nestedHits()) {
+        addSortFilters(hits.sort(), result.details);
+        addDetails(hits.details());
+      }
+    }
+
+    private void addHighlights(List<HighlightOptions> fields, QueryNode defaultQuery) {
+      fields.stream()
+          .map(field -> field.query() == null ? defaultQuery : field.query())
+          .distinct()
+          .forEach(node -> addMatchesAndScores(node, result.details));
+    }
+
+    /** The search of a group repeats the query with its own sort and highlights. */
+    private void addGroupHits(Collapse collapse) {
+      for (Collapse.GroupHits hits : collapse.innerHits()) {
+        SearchRequest search = SearchRequest.parse(hits.search(), request.nowMillis());
+        result.details.addAll(result.matches);
+        addSort(search.sort(), search.trackScores(), result.details);
+        if (search.details() != null) {
+          addHighlights(search.details().highlight(), request.query());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.cedarline.search.mapping;
+
+import static io.cedarline.search.mapping.TestSchemas.createSchema;
+import static io.cedarline.search.mapping.TestSchemas.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IndexedFieldsTest {
+  private static final String MAPPINGS =
+      """
+      {'properties':{'title':{'type':'text','fields':{'raw':{'type':'keyword'}}},
+        'city':{'type':'keyword','copy_to':'all'},'all':{'type':'text'},
+        'seller':{'properties':{'id':{'type':'long'},'name':{'type':'keyword'}}}}}\
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          false | seller.id | {} | {'dynamic':'strict','properties':{'price':{'type':'long'},'title':null}}
+          false | seller.id | {} | {'properties':{'seller':{'properties':{'name':{'type':'text'}}}}}
+          true  | seller.id | {} | {'properties':{'seller':{'properties':{'id':{'type':'keyword'}}}}}
+          true  | seller.id | {} | {'properties':{'seller':null}}
+          true  | seller.id | {} | {'properties':{'seller':{'type':'nested'}}}
+          true  | seller.id | {} | {'properties':{'price':{'type':'long','copy_to':'seller.id'}}}
+          true  | all       | {} | {'properties':{'city':null}}
+          false | title     | {} | {'properties':{'city':null}}
+          true  | title.raw | {} | {'properties':{'title':{'fields':{'raw':{'ignore_above':3}}}}}
+          false | title     | {} | {'properties':{'title':{'fields':{'raw':{'ignore_above':3}}}}}
+          true  | title     | {'analysis':{'analyzer':{'default':{'type':'keyword'}}}} | {}
+          false | city      | {'analysis':{'analyzer':{'default':{'type':'keyword'}}}} | {}
+          """)
+  void findsTheChangesThatReachAField(
+      boolean expected, String field, String settings, String update) {
+    IndexSchema changed =
+        createSchema(
+            settings,
+            MappingOverlay.applyUpdate(parseJson(MAPPINGS), parseJson(update)).toString());
+
+    assertThat(new IndexedFields(createSchema(MAPPINGS), Set.of(field)).mayDifferIn(changed))
+        .isEqualTo(expected);
+  }
+}
