@@ -21,3 +21,9 @@ the options are unknown, so only the comparison of rows without ids is still all
 
 The fix exposed another guess. A record counted as "all rows were rejected" if its rejected rows equalled the file's row count, but that count
 depends on `--skip-lines`. The same search now confirms it.
+
+## An index without records
+
+A tester, which is a model, showed with `load/id_field_doubles_rows_after_deleted_record.py` that the fix was partial. It assumed that an index without records had never had one, but the loader
+itself advises deleting a record, and level 2 keeps none. `--id-field` then made 800 documents of 500 rows. Each new load of a file with ids now refreshes the index, and searches it if it has documents.
+The test is `LoadRepeatIT.anIdFieldIsRefusedAfterTheOnlyRecordWasDeleted`.

@@ -56,7 +56,7 @@ public final class Write {
   /**
    * Returns any item of the bulk API.
    *
-   * @param metadata the value of the action line; a key is generated if it has none
+   * @param metadata the value of the action line; a key is generated if it has none, or a null
    * @param body the line after it, or null for a delete
    */
   public static Write ofBulkItem(String action, ObjectNode metadata, @Nullable String body) {
@@ -65,7 +65,7 @@ public final class Write {
           "action [" + action + "] " + (body == null ? "requires a body" : "takes no body"));
     }
     ObjectNode copy = metadata.deepCopy();
-    if (!copy.has(KEY_FIELD)) {
+    if (!copy.hasNonNull(KEY_FIELD)) {
       copy.put(KEY_FIELD, IdempotencyKeys.generateKey());
     }
     return new Write(action, copy, body == null ? null : JsonLines.toSingleLine(body));
@@ -81,9 +81,14 @@ public final class Write {
     return ClientJson.MAPPER.createObjectNode().put("_index", index);
   }
 
-  /** Returns this write with another key, such as one from {@link IdempotencyKeys#deriveKey}. */
-  public Write withKey(String idempotencyKey) {
-    return new Write(action, metadata.deepCopy().put(KEY_FIELD, idempotencyKey), body);
+  /**
+   * Returns this write with another key, such as one from {@link IdempotencyKeys#deriveKey}. If
+   * {@code idempotencyKey} is null, the write keeps its key.
+   */
+  public Write withKey(@Nullable String idempotencyKey) {
+    return idempotencyKey == null
+        ? this
+        : new Write(action, metadata.deepCopy().put(KEY_FIELD, idempotencyKey), body);
   }
 
   /**

@@ -3,6 +3,8 @@ package io.cedarline.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.client.http.ClientJson;
 import java.time.Instant;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,15 @@ class WriteTest {
     String key = Write.delete("listings", "L1").getKey();
     assertThat(UUID.fromString(key).version()).isEqualTo(7);
     assertThat(key).isNotEqualTo(Write.delete("listings", "L1").getKey());
+  }
+
+  @Test
+  void aNullKeyLeavesAGeneratedOne() {
+    Write write = Write.delete("listings", "L1");
+    assertThat(write.withKey(null).getKey()).isEqualTo(write.getKey());
+    ObjectNode metadata = ClientJson.MAPPER.createObjectNode().putNull("idempotency_key");
+    String key = Write.ofBulkItem("create", metadata, "{}").getKey();
+    assertThat(UUID.fromString(key).version()).isEqualTo(7);
   }
 
   @Test

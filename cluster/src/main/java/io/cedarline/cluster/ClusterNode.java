@@ -35,6 +35,7 @@ import io.cedarline.metadata.group.MetadataGroup;
 import io.cedarline.metadata.group.NodeReport;
 import io.cedarline.metadata.group.RaiseFeatureLevel;
 import io.cedarline.metadata.group.RoutedMetadataClient;
+import io.cedarline.metadata.index.AdvanceLoad;
 import io.cedarline.metadata.index.DefinitionEditor;
 import io.cedarline.metadata.index.DeleteLoadRecord;
 import io.cedarline.metadata.index.IndexAdministration;
@@ -159,6 +160,7 @@ public final class ClusterNode {
     metadata = client;
     metadata.registerCommand(RaiseFeatureLevel.class);
     metadata.registerCommand(RecordLoads.class);
+    metadata.registerCommand(AdvanceLoad.class);
     metadata.registerCommand(DeleteLoadRecord.class);
     formation =
         new ClusterFormation(transport, localState, config.seeds(), info.incarnation().diskId());

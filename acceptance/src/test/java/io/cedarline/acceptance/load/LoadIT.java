@@ -173,6 +173,9 @@ class LoadIT {
           .set("options", checkpoint.at("/state/record/options"));
       new AtomicFile<>(new FileSystemDisk(), path, 1, codec)
           .write(checkpoint.without(List.of("state", "alias", "rejectedBytes")));
+      String loadId =
+          sendRequest("GET", "/" + index + "/_loads", null).at("/loads/0/load_id").asText();
+      sendRequest("DELETE", "/" + index + "/_loads/" + loadId, null);
     }
     assertExit(runLoad("--id-field=sku"), 0, "Resuming", "1,000 written");
     assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT);
@@ -210,7 +213,7 @@ class LoadIT {
   void aRestartAfterAFailedRefreshWritesNothingAgain() throws Exception {
     writeFile(ROW_COUNT);
     FaultProxy proxy =
-        new FaultProxy(cluster, "_refresh", 0, HttpHandlers.of(403, Headers.of(), "{}"));
+        new FaultProxy(cluster, "_refresh", 1, HttpHandlers.of(403, Headers.of(), "{}"));
     assertExit(runLoadThrough(proxy, "--id-field=sku", "--restart"), 1, "403");
     assertExit(runLoad("--id-field=sku", "--restart"), 0, "nothing is sent");
     assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT);

@@ -142,8 +142,11 @@ class LoadIdentityIT {
     assertThat(readValues("size")).containsExactly("7");
   }
 
-  @Test
-  void aBackupHasTheRecordsOfItsStart() throws Exception {
+  /** The load completes before the backup's second request to {@code endpoint}. */
+  @ParameterizedTest
+  @CsvSource({"/_backup, true", "/_loads, false"})
+  void aBackupHasTheProgressOfALoadUnlessItWroteMeanwhile(String endpoint, boolean hasProgress)
+      throws Exception {
     Path completeFile = Files.writeString(directory.resolve("complete.csv"), formatSizes(0, 3));
     assertExit(loads.runLoad(completeFile, index), 0, "3 written");
     Files.writeString(file, formatSizes(3, 20));
@@ -154,14 +157,22 @@ class LoadIdentityIT {
           loads.runLoad(file, index);
           FaultProxy.forwardExchange(cluster, exchange);
         };
-    try (FaultProxy proxy = new FaultProxy(cluster, "/_backup", 1, completionAfterLastPage)) {
+    try (FaultProxy proxy = new FaultProxy(cluster, endpoint, 1, completionAfterLastPage)) {
       runCommand("backup", backup, "--index=" + index, "--url=" + proxy.getUrl());
     }
     assertOneEventForEachSize(20);
     String copy = createName();
     runCommand("restore", backup, "--as=" + copy, "--url=" + cluster.getNode(0).getUrl());
     assertExit(loads.runLoad(completeFile, copy), 0, "nothing is sent");
-    assertExit(loads.runLoad(file, copy), 0, "7 written, 10 unchanged");
+    FeedReader copyFeed =
+        FeedReader.createPullConsumer(cluster, copy, "{\"index\": \"" + copy + "\"}");
+    if (hasProgress) {
+      assertExit(loads.runLoad(file, copy), 0, "Resuming after 5 rows");
+    } else {
+      assertExit(loads.runLoad(file, copy), 1, "which rows are saved", RESTART);
+      assertExit(loads.runLoad(file, copy, RESTART), 0, "7 written, 10 unchanged");
+    }
+    assertThat(copyFeed.readAvailableEvents()).hasSize(7);
   }
 
   private void runCommand(String... arguments) throws Exception {
@@ -220,10 +231,11 @@ class LoadIdentityIT {
     loads.discardCheckpoints();
     assertExit(
         loadText(content, "--date-format=day=M/d/yyyy", APPEND), 1, "other options", "d/M/yyyy");
-    assertExit(
-        loadText(content, "--date-format=day=M/d/yyyy", RESTART), 3, "1 written", "1 rejected");
+    Result result = loadText(content, "--date-format=day=M/d/yyyy", RESTART);
+    assertExit(result, 3, "1 written", "1 rejected", "keeps the values of the earlier load");
+    assertThat(result.output()).doesNotContain("The rejected rows are in");
     assertThat(loads.sendRequest("GET", "/" + index + "/_search", "").findValuesAsText("day"))
-        .containsExactly("2024-01-02");
+        .containsExactlyInAnyOrder("2024-01-02", "2024-12-25");
     assertExit(loadText(content, "--date-format=d/M/yyyy", "--skip-lines=1", RESTART), 1, APPEND);
   }
 
@@ -272,7 +284,15 @@ class LoadIdentityIT {
             .mapToObj(
                 i ->
                     new LoadRecord(
-                        new UUID(1, i), "%064x".formatted(i), "later.csv", "", "", false, true, 0))
+                        new UUID(1, i),
+                        "%064x".formatted(i),
+                        "later.csv",
+                        "",
+                        "",
+                        false,
+                        true,
+                        0,
+                        null))
             .toList();
     loads.sendRequest(
         "POST",
@@ -392,7 +412,7 @@ class LoadIdentityIT {
     assertExit(interruptLoad(), 1, "interrupted");
     loads.discardCheckpoints();
     assertExit(loads.runLoad(other, index, APPEND), 1, "items.csv", "is unfinished");
-    assertExit(loads.runLoad(file, index), 0, "5 written, 10 unchanged");
+    assertExit(loads.runLoad(file, index), 0, "Resuming after 5 rows", "15 written, 0 unchanged");
     assertExit(loads.runLoad(other, index, APPEND), 1, "3 of 8 rows repeat");
     assertOneEventForEachSize(15);
   }
@@ -468,7 +488,8 @@ class LoadIdentityIT {
           otherLoads.runLoad(file, index);
           FaultProxy.forwardExchange(cluster, exchange);
         };
-    assertExit(loads.runLoadWithFault(file, index, 1, race), 0, "5 written, 7 unchanged");
+    assertExit(loads.runLoadWithFault(file, index, 1, race), 1, "another command has continued");
+    assertExit(loads.runLoad(file, index), 0, "nothing is sent");
     assertOneEventForEachSize(12);
   }
 
@@ -567,19 +588,37 @@ class LoadIdentityIT {
     assertExit(loads.runLoad(file, index), 0, "1 written");
   }
 
+  /** Dates the keys of the batch in flight to 2001. */
+  private void expireKeys() throws IOException {
+    JsonNode record = loads.sendRequest("GET", "/" + index + "/_loads", "").at("/loads/0");
+    ObjectNode progress = record.withObjectProperty("progress");
+    progress.put("revision", progress.get("revision").asLong() + 1);
+    progress.put("key_millis", 1_000_000_000_000L);
+    loads.sendRequest(
+        "POST",
+        "/_loads/" + fetchIndexUuid() + "/" + record.get("load_id").asText(),
+        progress.toString());
+  }
+
   @Test
-  void expiredKeysLeaveNoDoubtAboutRowsWithoutIds() throws IOException {
+  void expiredKeysLeaveNoDoubtAboutRowsWithoutIdsWhoseDocumentsExist() throws IOException {
     Files.writeString(file, formatSizes(0, 12));
     assertExit(interruptLoad(), 1, "interrupted");
-    Path path =
-        loads
-            .getStateDirectory()
-            .resolve(fetchIndexUuid(), DigestUtils.sha256Hex(formatSizes(0, 12)) + ".checkpoint");
-    AtomicFile<ObjectNode> checkpoint =
-        new AtomicFile<>(new FileSystemDisk(), path, 3, Codec.ofJson(ObjectNode.class));
-    checkpoint.write(checkpoint.read().put("keyMillis", 1_000_000_000_000L));
+    expireKeys();
     assertExit(loads.runLoad(file, index), 0, "7 written, 5 unchanged");
     assertOneEventForEachSize(12);
+  }
+
+  @Test
+  void aMissingDocumentOfARowWithAnExpiredKeyNeedsADecision() throws IOException {
+    Files.writeString(file, formatSizes(0, 12));
+    assertExit(interruptLoad(), 1, "interrupted");
+    String id = feed.readAvailableEvents().getLast().get("id").asText();
+    loads.sendRequest("DELETE", "/" + index + "/_doc/" + id, "");
+    expireKeys();
+    assertExit(loads.runLoad(file, index), 1, "lines 7 to 11", "--uncertain-rows");
+    assertExit(loads.runLoad(file, index, "--uncertain-rows=skip"), 3, "7 written", "5 skipped");
+    assertThat(cluster.getClient().get("/" + index + "/_doc/" + id).status()).isEqualTo(404);
   }
 
   @Test

@@ -124,10 +124,7 @@ class LoadSequenceIT {
       case 3 -> rows.addFirst(rows.get(random.nextInt(rows.size())));
       case 4 -> rows.add(otherRows.get(random.nextInt(otherRows.size())));
       case 5 -> Collections.shuffle(rows, random);
-      case 6 -> {
-        loads.discardCheckpoints();
-        indices.forEach(index -> index.loads.values().forEach(LoadModel::discardCheckpoint));
-      }
+      case 6 -> loads.discardCheckpoints();
       case 7 -> {
         loads.moveAlias(alias, indices.getFirst().name, indices.getLast().name);
         Collections.reverse(indices);

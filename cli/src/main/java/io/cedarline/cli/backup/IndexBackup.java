@@ -8,6 +8,7 @@ import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.launcher.support.ProgressBar;
+import io.cedarline.metadata.state.LoadRecord;
 import io.cedarline.shard.backup.BackupRows;
 import io.cedarline.storage.disk.Checksums;
 import java.io.IOException;
@@ -62,21 +63,28 @@ final class IndexBackup {
     try (ProgressBar progress = new ProgressBar(progressOutput, "backup " + name, FULL_PERCENT)) {
       IndexBackup backup = new IndexBackup(transfer, name, progress);
       JsonNode description = backup.describeIndex(false);
-      // A load that completes after this may lack rows in the pages, so it must stay incomplete.
-      JsonNode loads =
+      List<LoadRecord> firstLoads =
           description.path("feature_level").asInt() < FeatureLevel.THIRD
               ? null
-              : transfer
-                  .sendRequest("GET", "/" + ApiClient.encodeComponent(name) + "/_loads", null)
-                  .get("loads");
+              : backup.fetchLoads();
       JsonNode cursors = description.path("cursors");
       transfer.runParts(
           cursors.size(),
           part ->
               directory.writePart(
                   indexNumber, part, backup.new PartReader(cursors.get(part).asText())));
+      JsonNode loads =
+          firstLoads == null
+              ? null
+              : Json.MAPPER.valueToTree(LoadRecord.mergeSnapshots(firstLoads, backup.fetchLoads()));
       return backup.createEntry(description, aliases, loads, consumers, directory, indexNumber);
     }
+  }
+
+  private List<LoadRecord> fetchLoads() throws IOException {
+    JsonNode response =
+        transfer.sendRequest("GET", "/" + ApiClient.encodeComponent(name) + "/_loads", null);
+    return List.of(Json.MAPPER.treeToValue(response.required("loads"), LoadRecord[].class));
   }
 
   private JsonNode describeIndex(boolean includesHistories) throws IOException {

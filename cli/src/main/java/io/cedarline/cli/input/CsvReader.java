@@ -36,6 +36,12 @@ final class CsvReader implements Closeable {
   private final long skippedLineCount;
   private int headerCellCount;
 
+  /** For the first record that is also several whole rows if its quotes are literal. */
+  private @Nullable IllegalArgumentException mergedRowsError;
+
+  /** Whether some record fits the header only if its quotes enclose values. */
+  private boolean provesQuoting;
+
   CsvReader(InputOptions options) throws IOException {
     String firstLine;
     try (BufferedReader reader = options.openReader()) {
@@ -84,6 +90,7 @@ final class CsvReader implements Closeable {
       long line = skippedLineCount + parser.getCurrentLineNumber() + 1;
       try {
         if (!records.hasNext()) {
+          checkMergedRows();
           return null;
         }
       } catch (UncheckedIOException e) {
@@ -96,7 +103,7 @@ final class CsvReader implements Closeable {
         throw Objects.requireNonNull(e.getCause());
       }
       CSVRecord record = records.next();
-      checkQuotedRows(line, record);
+      inspectQuotedValues(line, record);
       List<String> values = record.stream().map(CsvReader::normalizeCell).toList();
       if (!values.stream().allMatch(String::isEmpty)) {
         if (headerCellCount == 0) {
@@ -107,19 +114,53 @@ final class CsvReader implements Closeable {
     }
   }
 
-  /** Many programs write TSV without quoting, so that two literal quotes can enclose whole rows. */
-  private void checkQuotedRows(long line, CSVRecord record) {
-    if (delimiter != '\t' || headerCellCount < 2) {
+  /** Many programs write no quoting, so that two literal quotes can enclose whole rows. */
+  private void inspectQuotedValues(long line, CSVRecord record) {
+    if (headerCellCount < 2 || provesQuoting) {
       return;
     }
     for (String cell : record) {
-      if (cell.lines().count() > 1
-          && cell.chars().filter(c -> c == delimiter).count() >= headerCellCount - 1) {
-        throw Messages.createFileError(
-            line,
-            "the quoted value %s has the tabs and line breaks of whole rows; put each value with a literal quote in quotes, and write that quote as \"\", or save the file with commas"
-                .formatted(Messages.quoteValue(cell)));
+      if (cell.indexOf(delimiter) < 0 && cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
+        continue;
       }
+      if (mayEncloseRows(record, cell)) {
+        if (mergedRowsError == null) {
+          mergedRowsError =
+              Messages.createFileError(
+                  line,
+                  "the quoted value %s has the delimiters and line breaks of whole rows; put each value with a literal quote in quotes, and write that quote as \"\". If it is one value, save the file with another delimiter"
+                      .formatted(Messages.quoteValue(cell)));
+        }
+      } else if (delimiter != '\t' && record.size() == headerCellCount) {
+        provesQuoting = true;
+      }
+    }
+  }
+
+  /**
+   * Prose has no tabs. It has other delimiters, so each line must be a whole row; and commas are so
+   * frequent that a whole row must lie between the quotes.
+   */
+  private boolean mayEncloseRows(CSVRecord record, String cell) {
+    if (delimiter == '\t') {
+      return cell.lines().count() > 1 && countDelimiters(cell) >= headerCellCount - 1;
+    }
+    List<String> lines =
+        String.join(String.valueOf(delimiter), record)
+            .lines()
+            .filter(text -> !text.isBlank())
+            .toList();
+    return lines.size() > (delimiter == ',' ? 2 : 1)
+        && lines.stream().allMatch(text -> countDelimiters(text) == headerCellCount - 1);
+  }
+
+  private long countDelimiters(String text) {
+    return text.chars().filter(c -> c == delimiter).count();
+  }
+
+  private void checkMergedRows() {
+    if (mergedRowsError != null && !provesQuoting) {
+      throw mergedRowsError;
     }
   }
 

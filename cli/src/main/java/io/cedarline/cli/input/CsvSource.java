@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
@@ -177,10 +178,31 @@ final class CsvSource implements RowSource {
 
   @Override
   public void readRows(BiConsumer<Row, RecordText> consumer) throws IOException {
+    readRecords(
+        cells ->
+            consumer.accept(convertRecord(cells), new CsvRecordText(format, columnIndices, cells)));
+  }
+
+  @Override
+  public void readIds(ObjLongConsumer<List<String>> consumer) throws IOException {
+    readRecords(cells -> consumer.accept(listPossibleIds(cells), cells.line()));
+  }
+
+  /** Surplus or missing delimiters move the id, unless it is in the first column. */
+  private List<String> listPossibleIds(Cells cells) {
+    int shift =
+        fitsHeader(cells) || idColumn == 0 ? 0 : cells.values().size() - header.values().size();
+    return IntStream.rangeClosed(idColumn + Math.min(0, shift), idColumn + Math.max(0, shift))
+        .filter(i -> idColumn != NO_COLUMN && i >= 0 && i < cells.values().size())
+        .mapToObj(cells.values()::get)
+        .toList();
+  }
+
+  private void readRecords(Consumer<Cells> consumer) throws IOException {
     try (CsvReader reader = new CsvReader(options)) {
       reader.readCells();
       for (Cells cells = reader.readCells(); cells != null; cells = reader.readCells()) {
-        consumer.accept(convertRecord(cells), new CsvRecordText(format, columnIndices, cells));
+        consumer.accept(cells);
       }
     }
   }

@@ -59,7 +59,7 @@ public final class FieldMappings {
   }
 
   /** Returns null for a field that is not mapped. */
-  @Nullable String findType(String path) {
+  public @Nullable String findType(String path) {
     JsonNode field = fields.get(path);
     if (field == null) {
       return findGeoPoint(path) == null ? null : "double";
@@ -125,6 +125,10 @@ public final class FieldMappings {
 
   static boolean mapsChildren(JsonNode field) {
     return isEnabledObject(field) && !field.path("dynamic").asText().equals("false");
+  }
+
+  public static boolean isNumericType(String type) {
+    return Column.isNumeric(type);
   }
 
   static boolean isObjectType(String type) {

@@ -2,14 +2,21 @@ package io.cedarline.cli.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.NdjsonReader.Line;
+import io.cedarline.common.json.Json;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +34,7 @@ final class NdjsonSource implements RowSource {
   private final JsonProfile profile;
   private boolean needsIds;
   private boolean hasOwnIds;
+  private boolean hasKeysWithoutIds;
   private @Nullable JsonConverter converter;
 
   /** Scans the file. */
@@ -37,6 +45,7 @@ final class NdjsonSource implements RowSource {
         (row, _) -> {
           needsIds |= row instanceof Row.Write write && write.needsId();
           hasOwnIds |= row instanceof Row.Write write && write.metadata().has(Row.ID);
+          hasKeysWithoutIds |= row instanceof Row.Write write && write.hasKeyWithoutId();
           rowListener.run();
         },
         (document, line) -> {
@@ -63,7 +72,47 @@ final class NdjsonSource implements RowSource {
 
   @Override
   public boolean hasOwnIds() {
-    return hasOwnIds;
+    return hasOwnIds || hasKeysWithoutIds;
+  }
+
+  @Override
+  public boolean hasKeysWithoutIds() {
+    return hasKeysWithoutIds;
+  }
+
+  @Override
+  public void readIds(ObjLongConsumer<List<String>> consumer) throws IOException {
+    Pattern idPattern = compileIdPattern(Objects.requireNonNullElse(options.idField, Row.ID));
+    readRows(
+        (row, text) ->
+            consumer.accept(
+                row instanceof Row.Write write
+                    ? Stream.ofNullable(write.metadata().get(Row.ID)).map(JsonNode::asText).toList()
+                    : idPattern
+                        .matcher(text.formatRecord())
+                        .results()
+                        .map(NdjsonSource::parseId)
+                        .toList(),
+                row.line()),
+        (_, _) -> false);
+  }
+
+  /** It finds {@code _id} or {@code idField} in malformed JSON, also in Extended JSON. */
+  private static Pattern compileIdPattern(String idField) {
+    String name = Pattern.quote(idField.substring(idField.lastIndexOf('.') + 1));
+    String key = "\\W(?:_id|" + name + ")[\"']?\\s*:\\s*(?:\\{\\s*\"\\$\\w+\"\\s*:\\s*)?";
+    return Pattern.compile(key + "(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|[\"']?([^\\s,}\"']++))");
+  }
+
+  private static String parseId(MatchResult match) {
+    if (match.group(1) == null) {
+      return match.group(2);
+    }
+    try {
+      return Json.MAPPER.readTree('"' + match.group(1) + '"').asText();
+    } catch (JsonProcessingException _) {
+      return match.group(1);
+    }
   }
 
   @Override
@@ -149,6 +198,9 @@ final class NdjsonSource implements RowSource {
       metadata.remove(Row.ID);
     } else if (metadata.path(Row.ID).has("$oid")) {
       metadata.set(Row.ID, metadata.path(Row.ID).get("$oid"));
+    }
+    if (metadata.path(Row.KEY).isNull()) {
+      metadata.remove(Row.KEY);
     }
     JsonNode index = metadata.remove("_index");
     if (index != null && !options.namesIndex(index.asText())) {

@@ -9,6 +9,9 @@ public sealed interface Row {
   /** The metadata field that holds a document id. */
   String ID = "_id";
 
+  /** The metadata field that holds an idempotency key. */
+  String KEY = "idempotency_key";
+
   /** Returns the number, from 1, of the line on which the record starts. */
   long line();
 
@@ -20,7 +23,21 @@ public sealed interface Row {
    */
   record Write(long line, String action, ObjectNode metadata, @Nullable String body)
       implements Row {
+    /** Returns whether the loader must derive an id. */
     public boolean needsId() {
+      return createsId() && !hasKey();
+    }
+
+    public boolean hasKey() {
+      return metadata.has(KEY);
+    }
+
+    /** Returns whether the server derives the id from the row's key. */
+    public boolean hasKeyWithoutId() {
+      return createsId() && hasKey();
+    }
+
+    private boolean createsId() {
       return body != null && !action.equals("update") && !metadata.has(ID);
     }
 

@@ -2,9 +2,11 @@ package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** A file that has been scanned once. One thread owns it. */
 public interface RowSource {
@@ -26,8 +28,19 @@ public interface RowSource {
   /** Returns whether some row {@linkplain Row.Write#needsId needs an id}. */
   boolean needsIds();
 
-  /** Returns whether some row has its own id. */
+  /** Returns whether some row has its own id, or a key that gives it one. */
   boolean hasOwnIds();
+
+  /** Returns whether some row {@linkplain Row.Write#hasKeyWithoutId has a key without an id}. */
+  default boolean hasKeysWithoutIds() {
+    return false;
+  }
+
+  /**
+   * Passes the id and the line of each row. For a malformed row, it passes each text that may be
+   * its id.
+   */
+  void readIds(ObjLongConsumer<List<String>> consumer) throws IOException;
 
   /** Passes as many rows as the scan did, in the file's order. */
   void readRows(BiConsumer<Row, RecordText> consumer) throws IOException;

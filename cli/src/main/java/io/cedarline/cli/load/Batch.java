@@ -14,6 +14,7 @@ final class Batch {
 
   private final List<Item> items = new ArrayList<>();
   private final List<Rejection> rejections = new ArrayList<>();
+  private int loadedRowCount;
   private long length;
 
   void addItem(Item item) {
@@ -27,8 +28,13 @@ final class Batch {
     length += rejection.text().formatContent().length();
   }
 
+  /** Counts a row that is not sent, because the index has it. */
+  void addLoadedRow() {
+    loadedRowCount++;
+  }
+
   int getRowCount() {
-    return items.size() + rejections.size();
+    return items.size() + rejections.size() + loadedRowCount;
   }
 
   boolean isFull(int maxRowCount) {
@@ -39,9 +45,12 @@ final class Batch {
     return rejections;
   }
 
-  /** Returns whether the ids alone make it safe to send the items again. */
-  boolean isIdempotent() {
-    return items.stream().allMatch(Item::isCreatedOnce);
+  List<Item> getItems() {
+    return items;
+  }
+
+  int getLoadedRowCount() {
+    return loadedRowCount;
   }
 
   String describeLines() {

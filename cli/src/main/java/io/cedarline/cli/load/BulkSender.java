@@ -1,19 +1,18 @@
 package io.cedarline.cli.load;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.cli.input.Row;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.Write;
 import io.cedarline.client.WriteResult;
-import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one bulk, and requires a definite answer for every row. Thread-safe. */
@@ -73,7 +72,9 @@ final class BulkSender {
         case WriteResult.Failure failure
             when isRowError(failure)
                 || hasExpiredKey(failure)
-                || lacksAlias(item, batch, failure) ->
+                || lacksAlias(item, batch, failure)
+                || (item.namesOtherIndex(description)
+                    && hasErrorType(failure, "index_not_found_exception")) ->
             rejections.add(item.toRejection(failure.error().reason()));
         case WriteResult.Failure failure -> {
           if (hasErrorType(failure, "index_not_found_exception")) {
@@ -97,7 +98,7 @@ final class BulkSender {
     if (alias == null
         || alias.equals(description.alias())
         || index.isWriteIndex(description, alias)) {
-      return sendWrites(createWrites(items, batch));
+      return sendWrites(items, batch);
     }
     Map<Long, WriteResult> resultsByRow = new TreeMap<>();
     sendSubset(items.stream().filter(Item::hasOwnKey).toList(), batch, resultsByRow);
@@ -116,40 +117,20 @@ final class BulkSender {
 
   private void sendSubset(List<Item> items, Checkpoint batch, Map<Long, WriteResult> resultsByRow)
       throws IOException {
-    List<WriteResult> results = sendWrites(createWrites(items, batch));
+    List<WriteResult> results = sendWrites(items, batch);
     for (int i = 0; i < items.size(); i++) {
       resultsByRow.put(items.get(i).rowNumber(), results.get(i));
     }
   }
 
-  private List<Write> createWrites(List<Item> items, Checkpoint batch) {
-    return items.stream().map(item -> item.toWrite(description, batch)).toList();
-  }
-
-  /** Deletes those documents with {@code ids} that exist. */
-  void deleteDocuments(List<String> ids) throws IOException {
-    List<Write> deletes = new ArrayList<>();
-    for (String id : ids) {
-      ObjectNode metadata = Json.MAPPER.createObjectNode().put("_index", description.name());
-      metadata.put("index_uuid", description.uuid().toString()).put(Row.ID, id);
-      deletes.add(Write.ofBulkItem("delete", metadata, null));
-    }
-    for (WriteResult result : client.writeBulk(deletes)) {
-      if (result instanceof WriteResult.Failure failure) {
-        throw new IOException(
-            "cannot delete the earlier document of a rejected row: %s. Run the same command again to resume."
-                .formatted(failure.error().reason()));
-      }
-    }
-  }
-
   /**
    * A request has limits for one document, past which all its later writes get a 413. Those are
-   * sent again, in order, for as long as each request settles some.
+   * sent again, in order, until each was the first of its document in a request.
    */
-  private List<WriteResult> sendWrites(List<Write> writes) throws IOException {
+  private List<WriteResult> sendWrites(List<Item> items, Checkpoint batch) throws IOException {
+    List<Write> writes = items.stream().map(item -> item.toWrite(description, batch)).toList();
     List<WriteResult> results = new ArrayList<>(client.writeBulk(writes));
-    int sentCount = writes.size();
+    List<Integer> sentIndices = IntStream.range(0, writes.size()).boxed().toList();
     while (true) {
       // After a lost response, the client cannot tell whether a 400 is the key's stored outcome.
       // That matters only for an alias without a write index, which checkIndex rules out.
@@ -158,8 +139,16 @@ final class BulkSender {
               results,
               failure -> failure instanceof WriteResult.Unknown && failure.error().status() == 400),
           results);
-      Map<Integer, Write> refused =
-          selectWrites(results, failure -> failure.error().status() == CONTENT_TOO_LONG);
+      Map<Integer, Write> refused = new TreeMap<>();
+      Set<String> documentIds = new HashSet<>();
+      for (int i : sentIndices) {
+        boolean isFirst = documentIds.add(items.get(i).getDocumentId());
+        if (results.get(i) instanceof WriteResult.Failure failure
+            && failure.error().status() == CONTENT_TOO_LONG
+            && !(isFirst && failure instanceof WriteResult.Rejected)) {
+          refused.put(i, failure.write());
+        }
+      }
       // A write that is left to the next run must not be overtaken.
       boolean hasUnsettledWrite =
           results.stream()
@@ -168,10 +157,10 @@ final class BulkSender {
                       result instanceof WriteResult.Failure failure
                           && !isRowError(failure)
                           && !ROW_ERROR_STATUSES.contains(failure.error().status()));
-      if (refused.isEmpty() || refused.size() == sentCount || hasUnsettledWrite) {
+      if (refused.isEmpty() || refused.size() == sentIndices.size() || hasUnsettledWrite) {
         return results;
       }
-      sentCount = refused.size();
+      sentIndices = List.copyOf(refused.keySet());
       resendWrites(refused, results);
     }
   }

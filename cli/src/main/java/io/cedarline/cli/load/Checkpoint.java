@@ -1,6 +1,7 @@
 package io.cedarline.cli.load;
 
 import io.cedarline.client.IdempotencyKeys;
+import io.cedarline.metadata.state.LoadProgress;
 import io.cedarline.metadata.state.LoadRecord;
 import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
@@ -42,6 +43,60 @@ record Checkpoint(
   Checkpoint withAlias(@Nullable String newAlias) {
     return new Checkpoint(
         firstRow, endRow, keyMillis, keyNonce, counts, rejectedBytes, newAlias, state);
+  }
+
+  /** Takes the index's record of the same load, and its progress unless that is behind this. */
+  Checkpoint mergeRecord(LoadRecord record) {
+    LoadState newState = state.withRecord(record, state.kind());
+    LoadProgress progress = record.progress();
+    if (progress == null || progress.firstRow() < firstRow) {
+      return withState(newState);
+    }
+    return new Checkpoint(
+        progress.firstRow(),
+        progress.endRow(),
+        progress.keyMillis(),
+        progress.keyNonce(),
+        new RowCounts(
+            progress.writtenRows(),
+            progress.unchangedRows(),
+            progress.rejectedRows(),
+            progress.skippedRows()),
+        rejectedBytes,
+        progress.alias(),
+        newState);
+  }
+
+  /** Copies this checkpoint into its record, as the next revision of the progress. */
+  Checkpoint advanceProgress() {
+    return withProgress(
+        new LoadProgress(
+            getRecord().getRevision() + 1,
+            firstRow,
+            endRow,
+            keyMillis,
+            keyNonce,
+            counts.writtenCount(),
+            counts.unchangedCount(),
+            counts.rejectedCount(),
+            counts.skippedCount(),
+            alias));
+  }
+
+  /** Returns the stored form, whose record does not repeat the other fields. */
+  Checkpoint removeProgress() {
+    return getRecord().progress() == null ? this : withProgress(null);
+  }
+
+  private Checkpoint withProgress(@Nullable LoadProgress progress) {
+    return withState(state.withRecord(getRecord().withProgress(progress), state.kind()));
+  }
+
+  /** Notes that the index has the record. */
+  Checkpoint markRecorded() {
+    return state.kind() == LoadState.Kind.UNRECORDED
+        ? withState(state.withRecord(getRecord(), LoadState.Kind.RECORDED))
+        : this;
   }
 
   boolean hasBatchInFlight() {

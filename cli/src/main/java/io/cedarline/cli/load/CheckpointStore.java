@@ -64,6 +64,18 @@ final class CheckpointStore implements AutoCloseable {
 
   /** {@code rowCount} is that of the locked content. */
   LoadHistory readHistory(long rowCount) throws IOException {
+    return readDirectory(directory, rowCount);
+  }
+
+  /** Reads the checkpoints that the same state directory has of another index. */
+  LoadHistory readOtherHistory(UUID indexUuid, long rowCount) throws IOException {
+    Path otherDirectory = directory.resolveSibling(indexUuid.toString());
+    return Files.isDirectory(otherDirectory)
+        ? readDirectory(otherDirectory, rowCount)
+        : new LoadHistory(List.of());
+  }
+
+  private static LoadHistory readDirectory(Path directory, long rowCount) throws IOException {
     List<Checkpoint> checkpoints = new ArrayList<>();
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path path : paths) {
@@ -72,6 +84,9 @@ final class CheckpointStore implements AutoCloseable {
           json.set("state", Json.MAPPER.valueToTree(convertLegacyState(path, json, rowCount)));
           json.put("rejectedBytes", 0).remove(List.of("path", "options"));
         }
+        // Earlier releases did not abbreviate the options, unless the index took the record.
+        ObjectNode record = json.withObject("/state/record");
+        record.put("options", LoadRequest.abbreviateText(record.path("options").asText()));
         checkpoints.add(Json.MAPPER.treeToValue(json, Checkpoint.class));
       }
     }
@@ -92,14 +107,15 @@ final class CheckpointStore implements AutoCloseable {
         new LoadRecord(
             UUID.randomUUID(),
             path.toFile().getName().substring(0, HASH_LENGTH),
-            firstPath,
+            LoadRequest.abbreviateText(firstPath),
             json.path("options").asText(),
             state.at("/columnTypes/fields").isEmpty()
                 ? ""
                 : LoadMappings.computeDigest(state.path("columnTypes")),
             false,
             json.path("firstRow").asLong() == rowCount && !state.path("needsRefresh").asBoolean(),
-            0);
+            0,
+            null);
     return new LoadState(
         record,
         LoadState.Kind.LEGACY,
@@ -111,7 +127,8 @@ final class CheckpointStore implements AutoCloseable {
 
   /** Replaces the checkpoint of the same content. It is durable when this returns. */
   void writeCheckpoint(Checkpoint checkpoint) {
-    createFile(getPath(checkpoint.getRecord()), Checkpoint.class).write(checkpoint);
+    createFile(getPath(checkpoint.getRecord()), Checkpoint.class)
+        .write(checkpoint.removeProgress());
   }
 
   @Override

@@ -4,12 +4,9 @@ import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.load.LoadState.Kind;
 import io.cedarline.metadata.state.LoadRecord;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,55 +20,6 @@ record DerivedIdPlanner(
     IndexContents index,
     CheckpointStore store,
     RepeatedRowCheck repeatedRows) {
-
-  /**
-   * When this returns, the index has the load's record if it keeps any.
-   *
-   * @param preparation runs before a new load is recorded, so that its failure leaves no record
-   */
-  Checkpoint findStart(IORunnable preparation) throws IOException {
-    if (!index.keepsRecords()) {
-      store.acquireLock("unrecorded-load");
-      return planLoad(List.of());
-    }
-    while (true) {
-      List<LoadRecord> records = index.fetchRecords();
-      Checkpoint start = planLoad(records);
-      LoadRecord record = start.getRecord();
-      if (start.state().kind() == Kind.LEGACY) {
-        return start;
-      }
-      if (!records.contains(record) && !record.complete()) {
-        request.file().checkUnchanged();
-        preparation.run();
-      }
-      if (records.contains(record)
-          || index.tryStoreRecord(record, LoadRecord.findLastId(records))) {
-        return start.withState(start.state().withRecord(record, Kind.RECORDED));
-      }
-    }
-  }
-
-  /** Throws if the file, whose rows now have their own ids, has documents with derived ids. */
-  void checkNoDerivedLoad() throws IOException {
-    List<LoadRecord> records =
-        new ArrayList<>(store.readHistory(request.rowCount()).listRecords(Kind.UNRECORDED));
-    if (index.keepsRecords()) {
-      records.addAll(index.fetchRecords());
-    }
-    // An eviction always leaves other records, so an index without any is not searched.
-    if (records.stream()
-            .anyMatch(
-                record ->
-                    request.hasContentOf(record) && record.rejectedRows() < request.rowCount())
-        || (!records.isEmpty() && hasDocumentsOfFile())) {
-      throw new IllegalArgumentException(
-          ("this file was loaded into index [%s] with derived ids, which --id-field does not"
-                  + " replace, so no row was written. Load it into a new index, or pass"
-                  + " --allow-duplicates to add its rows as further documents.")
-              .formatted(index.name()));
-    }
-  }
 
   private boolean hasDocumentsOfFile() throws IOException {
     return index.containsAny(new DerivedIds(request.file().contentHash()));
@@ -93,7 +41,7 @@ record DerivedIdPlanner(
     }
   }
 
-  private Checkpoint planLoad(List<LoadRecord> indexRecords) throws IOException {
+  Checkpoint planLoad(IndexContents.Records records) throws IOException {
     LoadHistory history = store.readHistory(request.rowCount());
     Map<String, LoadRecord> recordsByHash = new LinkedHashMap<>();
     history
@@ -102,39 +50,32 @@ record DerivedIdPlanner(
     history.listRecords(Kind.OWN_IDS).stream()
         .filter(request::hasContentOf)
         .forEach(record -> recordsByHash.put(record.sha256(), record));
-    indexRecords.forEach(record -> recordsByHash.put(record.sha256(), record));
+    records.loads().forEach(record -> recordsByHash.put(record.sha256(), record));
     LoadRecord own = recordsByHash.remove(request.file().contentHash());
-    if (own != null
-        && own.rejectedRows() > 0
-        && own.rejectedRows() == request.rowCount()
-        && !hasDocumentsOfFile()) {
+    if (own != null && request.hasOnlyRejectedRows(own) && !hasDocumentsOfFile()) {
       own = null;
     }
     if (own == null) {
       Checkpoint legacy =
           history.findLatest(
               load -> load.kind() == Kind.LEGACY && request.hasContentOf(load.record()));
-      if (legacy != null && hasSameOptions(legacy.getRecord()) && isFinishedLegacyLoad(legacy)) {
+      if (legacy != null
+          && request.hasOptionsOf(legacy.getRecord())
+          && isFinishedLegacyLoad(legacy)) {
         return legacy;
       }
-    } else if (hasSameOptions(own)) {
-      Checkpoint previous = findCheckpoint(history, own);
-      if (request.continuesLoad(previous)) {
+    } else if (request.hasOptionsOf(own)) {
+      Checkpoint previous = history.findCheckpoint(request, own);
+      if (previous != null && request.continuesLoad(previous)) {
         return previous;
       }
     } else if (!request.flags().restarts) {
       throw new IllegalArgumentException(
-          ("this file was loaded with other options, so no row was written. Repeat them: %s for"
-               + " --id-field, --format, --encoding, --skip-lines, --delimiter, --decimal-separator"
-               + " and --date-format. If only the last two differ, --restart replaces its"
-               + " documents.")
-              .formatted(own.options()));
+          ("this file was loaded with other options, so no row was written. Repeat them: %s. If"
+                  + " only the last two differ, --restart replaces its documents.")
+              .formatted(LoadRequest.describeOptions(own)));
     }
     return beginLoad(history, own, recordsByHash.values());
-  }
-
-  private boolean hasSameOptions(LoadRecord record) {
-    return record.options().equals(request.options());
   }
 
   /** Throws if it is unfinished, because the ids of its rows in flight cannot be derived again. */
@@ -153,14 +94,6 @@ record DerivedIdPlanner(
             .formatted(legacy.firstRow(), legacy.endRow() - legacy.firstRow()));
   }
 
-  /** Without a checkpoint all rows are sent again, which their ids make safe. */
-  private Checkpoint findCheckpoint(LoadHistory history, LoadRecord record) {
-    Checkpoint local = history.findLatest(load -> load.record().loadId().equals(record.loadId()));
-    return local == null
-        ? history.createCheckpoint(request, record, Kind.RECORDED, true)
-        : local.withState(local.state().withRecord(record, local.state().kind()));
-  }
-
   private Checkpoint beginLoad(
       LoadHistory history, @Nullable LoadRecord replaced, Collection<LoadRecord> others)
       throws IOException {
@@ -173,7 +106,10 @@ record DerivedIdPlanner(
     // Even options that may read other records can give a row the id of its earlier document.
     LoadRecord record =
         request.createRecord(
-            replaced != null && (!hasSameOptions(replaced) || !request.hasMappingsOf(replaced)));
+            replaced != null
+                && (!request.hasOptionsOf(replaced)
+                    || !request.hasMappingsOf(replaced)
+                    || (replaced.replacesRows() && !replaced.complete())));
     long documentCount = index.countDocuments();
     if (replaced == null && documentCount > 0) {
       checkNoForgottenLoad();

@@ -20,6 +20,7 @@ final class DerivedIds {
   private static final int FILE_HASH_BYTES = 12;
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
   private static final Pattern ID = Pattern.compile("[\\w-]{16}\\.\\d+\\.([\\w-]{11})");
+  private static final Pattern LEGACY_ID = Pattern.compile("[\\w-]{20}-\\d+");
 
   private final String prefix;
 
@@ -48,6 +49,11 @@ final class DerivedIds {
 
   static long hashText(String text) {
     return MurmurHash3.hash128x64(text.getBytes(UTF_8))[0];
+  }
+
+  /** Returns whether {@code id} has the form that release 0.3.0 and earlier ones derived. */
+  static boolean isLegacyId(String id) {
+    return LEGACY_ID.matcher(id).matches();
   }
 
   /** Returns the {@link #hashRecord} in {@code id}, if it is a derived id of any file. */

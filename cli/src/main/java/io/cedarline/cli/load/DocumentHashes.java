@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
 /**
  * Hashes a document's values, whatever their types and the order of its fields: {@code "12.50"}
  * equals {@code 12.5}, {@code "TRUE"} equals {@code true}, and {@code "NA"} equals no value. A
- * time's zone offset is ignored, because release 0.2.0 dropped some.
+ * time's zone offset is ignored, because release 0.2.0 dropped some. Equal hashes only show that a
+ * row may repeat a document; see {@link ValueHashes}.
  */
 final class DocumentHashes {
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d{1,40}(\\.\\d{1,40})?");
@@ -41,16 +42,26 @@ final class DocumentHashes {
     return sum;
   }
 
-  private static String normalizeScalar(JsonNode value) {
+  /** Returns the text of a {@code value} that is no number. */
+  static String normalizeNumber(JsonNode value) {
     String text = value.asText();
-    if (value.isNumber() || NUMBER.matcher(text).matches()) {
-      try {
-        return new BigDecimal(text).stripTrailingZeros().toString();
-      } catch (ArithmeticException | NumberFormatException _) {
-        // The exponent exceeds the range of an int.
-        return text;
-      }
+    try {
+      return isNumber(value) ? new BigDecimal(text).stripTrailingZeros().toString() : text;
+    } catch (ArithmeticException | NumberFormatException _) {
+      // The exponent exceeds the range of an int.
+      return text;
     }
+  }
+
+  private static boolean isNumber(JsonNode value) {
+    return value.isNumber() || NUMBER.matcher(value.asText()).matches();
+  }
+
+  private static String normalizeScalar(JsonNode value) {
+    if (isNumber(value)) {
+      return normalizeNumber(value);
+    }
+    String text = value.asText();
     Matcher time = OFFSET_TIME.matcher(text);
     if (time.matches()) {
       return time.group(1);

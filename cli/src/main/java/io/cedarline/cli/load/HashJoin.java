@@ -113,19 +113,26 @@ final class HashJoin implements Closeable {
     }
   }
 
-  /** Returns whether a row that is not in {@code pairedLines} has the hash of any document. */
-  boolean hasUnpairedMatch(BitSet pairedLines) throws IOException {
+  /** Returns the lines of the rows that have the hash of any document. */
+  BitSet findMatchingLines() throws IOException {
+    BitSet lines = new BitSet();
     for (Partition partition : partitions) {
       DataInputStream input = partition.openInput();
-      LongIntHashMap rowCounts = partition.countUnpairedRows(input, pairedLines);
+      LongIntHashMap unmatchedCounts = partition.countUnpairedRows(input, lines);
       for (long i = 0; i < partition.documentHashCount; i++) {
-        if (rowCounts.containsKey(input.readLong())) {
-          return true;
-        }
+        unmatchedCounts.remove(input.readLong());
         input.readLong();
       }
+      input = partition.openInput();
+      for (long i = 0; i < partition.rowHashCount; i++) {
+        boolean hasMatch = !unmatchedCounts.containsKey(input.readLong());
+        long line = input.readLong();
+        if (hasMatch) {
+          lines.set(line);
+        }
+      }
     }
-    return false;
+    return lines;
   }
 
   @Override

@@ -6,13 +6,18 @@ import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiResponse;
 import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
-import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.TimeValues;
 import io.cedarline.metadata.index.RecordLoads;
 import io.cedarline.metadata.state.LoadRecord;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.io.function.IOBiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +27,26 @@ record IndexContents(ApiClient client, RetryPolicy retryPolicy, String name, UUI
   private static final int DEFAULT_RESULT_WINDOW = 10_000;
   private static final int TARGET_PAGE_BYTES = 2 << 20;
 
-  boolean keepsRecords() throws IOException {
+  /**
+   * @param loads the oldest first
+   * @param restoredFrom the indices from whose backups this one descends
+   */
+  record Records(List<LoadRecord> loads, List<UUID> restoredFrom) {}
+
+  int fetchFeatureLevel() throws IOException {
     JsonNode status =
         sendRequest("GET", "/_cluster/feature_level?local=true", null).requireSuccess();
-    return status.path("level").asInt() >= FeatureLevel.THIRD;
+    return status.path("level").asInt();
   }
 
-  /** Returns the oldest first. */
-  List<LoadRecord> fetchRecords() throws IOException {
+  Records fetchRecords() throws IOException {
     JsonNode body = sendRequest("GET", formatPath("_loads"), null).requireSuccess();
     if (!body.path("index_uuid").asText().equals(uuid.toString())) {
       throw new IOException("index [" + name + "] was replaced; run the same command again");
     }
-    return List.of(Json.MAPPER.treeToValue(body.path("loads"), LoadRecord[].class));
+    return new Records(
+        List.of(Json.MAPPER.treeToValue(body.path("loads"), LoadRecord[].class)),
+        body.path("restored_from").valueStream().map(id -> UUID.fromString(id.asText())).toList());
   }
 
   /** Returns false if the load is new to the index, whose last is not {@code ifLastLoadId}. */
@@ -43,8 +55,18 @@ record IndexContents(ApiClient client, RetryPolicy retryPolicy, String name, UUI
     if (ifLastLoadId != null) {
       body.put("if_last_load_id", ifLastLoadId.toString());
     }
+    return trySendChange("/_loads/" + uuid, body);
+  }
+
+  /** Returns false unless the index has the preceding revision of the record's progress. */
+  boolean tryStoreProgress(LoadRecord record) throws IOException {
+    return trySendChange(
+        "/_loads/" + uuid + "/" + record.loadId(), Json.MAPPER.valueToTree(record.progress()));
+  }
+
+  private boolean trySendChange(String path, JsonNode body) throws IOException {
     ApiResponse response =
-        sendRequest("POST", "/_loads/" + uuid + "?timeout=" + client.formatServerTimeout(), body);
+        sendRequest("POST", path + "?timeout=" + client.formatServerTimeout(), body);
     if (response.status() == RecordLoads.CONFLICT.status()) {
       return false;
     }
@@ -68,6 +90,28 @@ record IndexContents(ApiClient client, RetryPolicy retryPolicy, String name, UUI
     search.putArray("search_after").add(ids.getPrefix());
     JsonNode response = parseCompleteResponse(sendRequest("POST", formatPath("_search"), search));
     return ids.containsId(response.at("/hits/hits/0/_id").asText());
+  }
+
+  /** Returns those of {@code ids} that have a document, even one that is not searchable yet. */
+  Set<String> findExistingIds(List<String> ids) throws IOException {
+    Set<String> existingIds = new HashSet<>();
+    for (int start = 0; start < ids.size(); start += Limits.MAX_MULTI_GET_ITEMS) {
+      List<String> page =
+          ids.subList(start, Math.min(ids.size(), start + Limits.MAX_MULTI_GET_ITEMS));
+      JsonNode request = Json.MAPPER.valueToTree(Map.of("ids", page));
+      JsonNode response =
+          sendRequest("POST", formatPath("_mget?_source=false"), request).requireSuccess();
+      for (JsonNode document : response.required("docs")) {
+        if (document.has("error")) {
+          throw new IOException(
+              "cannot read document %s: %s. Run the same command again to resume."
+                  .formatted(document.path("_id"), document.at("/error/reason").asText()));
+        } else if (document.path("found").asBoolean()) {
+          existingIds.add(document.path("_id").asText());
+        }
+      }
+    }
+    return existingIds;
   }
 
   /** Passes the id and the source of each document. */
@@ -107,8 +151,19 @@ record IndexContents(ApiClient client, RetryPolicy retryPolicy, String name, UUI
   }
 
   private int fetchMaxPageSize() throws IOException {
+    return fetchSettings().path("max_result_window").asInt(DEFAULT_RESULT_WINDOW);
+  }
+
+  Duration fetchKeyRetention() throws IOException {
+    String text = fetchSettings().at("/idempotency/retention").textValue();
+    return text == null
+        ? IndexSettings.DEFAULT.getIdempotencyRetention()
+        : TimeValues.parseStored("index.idempotency.retention", text);
+  }
+
+  private JsonNode fetchSettings() throws IOException {
     JsonNode indices = sendRequest("GET", formatPath("_settings"), null).requireSuccess();
-    return indices.path(name).at("/settings/index/max_result_window").asInt(DEFAULT_RESULT_WINDOW);
+    return indices.path(name).at("/settings/index");
   }
 
   private JsonNode parseCompleteResponse(ApiResponse response) throws IOException {

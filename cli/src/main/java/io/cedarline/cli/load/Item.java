@@ -1,5 +1,6 @@
 package io.cedarline.cli.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.RecordText;
 import io.cedarline.cli.input.Row;
@@ -16,8 +17,15 @@ record Item(long rowNumber, RecordText text, Row.Write write, boolean isCreatedO
     return new Rejection(rowNumber, text, write.line(), reason);
   }
 
+  /** Returns the id, or else the key from which the server derives it. */
   String getDocumentId() {
-    return write.metadata().path(Row.ID).asText();
+    return write.metadata().path(write.hasKeyWithoutId() ? Row.KEY : Row.ID).asText();
+  }
+
+  /** Returns whether the row's own {@code index_uuid} is not that of {@code index}. */
+  boolean namesOtherIndex(TargetIndex.Description index) {
+    JsonNode uuid = write.metadata().path("index_uuid");
+    return uuid.isTextual() && !uuid.asText().equalsIgnoreCase(index.uuid().toString());
   }
 
   boolean requiresAlias() {
@@ -25,7 +33,7 @@ record Item(long rowNumber, RecordText text, Row.Write write, boolean isCreatedO
   }
 
   boolean hasOwnKey() {
-    return write.metadata().has("idempotency_key");
+    return write.hasKey();
   }
 
   /**
@@ -34,7 +42,7 @@ record Item(long rowNumber, RecordText text, Row.Write write, boolean isCreatedO
    */
   Write toWrite(TargetIndex.Description index, Checkpoint batch) {
     ObjectNode metadata = Json.MAPPER.createObjectNode();
-    metadata.put("_index", index.name()).put("idempotency_key", batch.createKey(rowNumber));
+    metadata.put("_index", index.name()).put(Row.KEY, batch.createKey(rowNumber));
     metadata.setAll(write.metadata());
     if (batch.alias() != null && hasOwnKey()) {
       metadata.put("_index", batch.alias()).put("require_alias", true);
@@ -42,7 +50,9 @@ record Item(long rowNumber, RecordText text, Row.Write write, boolean isCreatedO
       if (batch.alias() != null || index.alias() != null) {
         metadata.remove("require_alias");
       }
-      metadata.put("index_uuid", index.uuid().toString());
+      if (!metadata.hasNonNull("index_uuid")) {
+        metadata.put("index_uuid", index.uuid().toString());
+      }
     }
     return Write.ofBulkItem(write.action(), metadata, write.body());
   }

@@ -1,13 +1,16 @@
 package io.cedarline.cli.load;
 
+import com.carrotsearch.hppc.BitSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.input.RowSource;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.RetryPolicy;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.launcher.support.ConnectionOptions;
 import io.cedarline.launcher.support.ProgressBar;
+import io.cedarline.metadata.state.LoadRecord;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -94,16 +97,26 @@ public final class LoadCommand implements Callable<Integer> {
         new IndexContents(client, retryPolicy, description.name(), description.uuid());
     try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
       RepeatedRowCheck repeatedRows =
-          new RepeatedRowCheck(source, input, rowCount, contents, indexDirectory, getErrorOutput());
-      DerivedIdPlanner planner =
-          new DerivedIdPlanner(request, input, contents, store, repeatedRows);
-      Checkpoint checkpoint =
-          source.needsIds()
-              ? planner.findStart(() -> addNewFields(request))
-              : store.readHistory(rowCount).findStart(request);
-      if (!source.needsIds() && checkpoint.endRow() == 0 && !repeatOptions.allowsDuplicates) {
-        planner.checkNoDerivedLoad();
+          new RepeatedRowCheck(
+              source,
+              input,
+              rowCount,
+              contents,
+              description.mappings(),
+              indexDirectory,
+              getErrorOutput());
+      int featureLevel = contents.fetchFeatureLevel();
+      if (featureLevel < FeatureLevel.THIRD && source.needsIds()) {
+        store.acquireLock("unrecorded-load");
       }
+      Checkpoint checkpoint =
+          new LoadPlanner(request, contents, store, featureLevel)
+              .findStart(
+                  source.needsIds()
+                      ? new DerivedIdPlanner(request, input, contents, store, repeatedRows)
+                          ::planLoad
+                      : new OwnIdPlanner(request, source, contents, store)::planLoad,
+                  () -> addNewFields(request));
       if (description.alias() != null) {
         checkpoint = checkpoint.withState(checkpoint.state().withAlias(description.alias()));
       }
@@ -125,17 +138,37 @@ public final class LoadCommand implements Callable<Integer> {
                 request.mappings().get());
         BatchWriter writer =
             new BatchWriter(
-                store, checkpoint, sender, sendOptions, rejectedRows, this::printRejection);
-        checkpoint = loadRows(source, file, checkpoint, writer);
+                store,
+                contents,
+                featureLevel >= FeatureLevel.FOURTH,
+                checkpoint,
+                sender,
+                sendOptions,
+                rejectedRows,
+                this::printRejection);
+        BitSet loadedLines =
+            repeatOptions.allowsDuplicates && !checkpoint.mayHaveWritten()
+                ? new BitSet()
+                : repeatedRows.findLoadedKeyedLines();
+        checkpoint = loadRows(source, file, loadedLines, writer);
       }
       index.refreshIndex();
-      if (!isComplete) {
+      if (!isComplete || rejectedRows.hasPartialFile()) {
         rejectedRows.finishFile(
-            checkpoint.rejectedBytes(), source.formatHeader(), input.getEncoding());
+            checkpoint.rejectedBytes(),
+            source.formatHeader(),
+            input.getEncoding(),
+            rows -> findSupersededRows(source, file, rows));
+      }
+      if (!isComplete) {
         checkpoint = checkpoint.markComplete();
-        recordCompletion(contents, checkpoint.state());
+        if (featureLevel >= FeatureLevel.THIRD
+            && checkpoint.state().kind() != LoadState.Kind.LEGACY) {
+          recordCompletion(contents, checkpoint.getRecord());
+        }
       }
       store.writeCheckpoint(checkpoint);
+      rejectedRows.deletePartialFile();
       return reportOutcome(checkpoint, rejectedRows.getPath(), source);
     }
   }
@@ -155,9 +188,15 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private static void recordCompletion(IndexContents index, LoadState state) throws IOException {
-    if (state.kind() == LoadState.Kind.RECORDED
-        && !index.tryStoreRecord(state.record(), state.record().loadId())) {
+  private BitSet findSupersededRows(RowSource source, FileSnapshot file, BitSet rejectedRows)
+      throws IOException {
+    BitSet supersededRows = SupersededRows.findRows(source, rejectedRows, this::printWarning);
+    file.checkUnchanged();
+    return supersededRows;
+  }
+
+  private static void recordCompletion(IndexContents index, LoadRecord record) throws IOException {
+    if (!index.tryStoreRecord(record, record.loadId())) {
       throw new IOException(
           "all rows were sent, but another command has restarted this load or deleted its record."
               + " If it had other options, the documents may be a mixture of both.");
@@ -200,17 +239,20 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private Checkpoint loadRows(
-      RowSource source, FileSnapshot file, Checkpoint start, BatchWriter writer)
+      RowSource source, FileSnapshot file, BitSet loadedLines, BatchWriter writer)
       throws IOException {
+    Checkpoint start = writer.getCheckpoint();
     if (start.endRow() > 0) {
       printResult(String.format(Locale.ROOT, "Resuming after %,d rows.", start.firstRow()));
     }
-    if (start.counts().rejectedCount() > 0 && start.rejectedBytes() == 0) {
-      printWarning("the file of rejected rows will lack those that an earlier release reported");
+    if (start.counts().rejectedCount() > 0) {
+      printWarning(
+          "earlier runs rejected %d rows; the file of rejected rows will have only those that a run with this state directory saved"
+              .formatted(start.counts().rejectedCount()));
     }
     try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Loading", rowCount)) {
       int batchRowCount = sendOptions.bulkSize * sendOptions.concurrency;
-      new RowPipeline(start, writer, batchRowCount, file::checkUnchanged, progress)
+      new RowPipeline(start, loadedLines, writer, batchRowCount, file::checkUnchanged, progress)
           .loadRows(source);
     }
     return writer.getCheckpoint();

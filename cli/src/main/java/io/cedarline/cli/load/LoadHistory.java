@@ -1,7 +1,6 @@
 package io.cedarline.cli.load;
 
 import io.cedarline.metadata.state.LoadRecord;
-import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -12,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The checkpoints of one index in one state directory. Immutable. */
 final class LoadHistory {
-  private static final String RESTART_ADVICE =
-      "--restart loads the whole file again: each row is then a new write and a new feed event";
+  private final List<Checkpoint> checkpoints;
 
   /** The loads that may have written, newest first. */
   private final List<Checkpoint> loads;
 
   LoadHistory(List<Checkpoint> checkpoints) {
+    this.checkpoints = List.copyOf(checkpoints);
     loads =
         checkpoints.stream()
             .filter(Checkpoint::mayHaveWritten)
@@ -38,36 +37,38 @@ final class LoadHistory {
         .toList();
   }
 
-  /**
-   * Returns where to begin a file whose rows all have ids. Without {@code --restart}, it refuses
-   * whatever could double an event.
-   */
-  Checkpoint findStart(LoadRequest request) throws IOException {
-    Set<String> paths = request.file().getPaths();
-    Checkpoint previous =
+  /** Returns whether other content was loaded from the file's path, and after the file's own. */
+  boolean isSuperseded(LoadRequest request) {
+    Checkpoint latest =
         findLatest(
             load ->
-                request.hasContentOf(load.record()) || !Collections.disjoint(load.paths(), paths));
-    if (previous != null) {
-      boolean hasSameContent = request.hasContentOf(previous.getRecord());
-      if (hasSameContent
-          && previous.getRecord().options().equals(request.options())
-          && request.continuesLoad(previous)) {
-        LoadState state = previous.state().addPaths(paths);
-        return previous.withState(
-            state.kind() == LoadState.Kind.LEGACY && !state.record().complete()
-                ? state.withRecord(request.createRecord(false), LoadState.Kind.OWN_IDS)
-                : state);
-      }
-      if (!request.flags().restarts) {
-        throw hasSameContent
-            ? new IllegalArgumentException(
-                "this file was loaded with other options; repeat them to resume. " + RESTART_ADVICE)
-            : createChangedFileError(request);
+                request.hasContentOf(load.record())
+                    || !Collections.disjoint(load.paths(), request.file().getPaths()));
+    return latest != null && !request.hasContentOf(latest.getRecord());
+  }
+
+  /**
+   * Returns how far the load with {@code record} has come, by the later of that record and its
+   * checkpoint. If neither says so, it returns null for {@code --restart}, and otherwise throws.
+   */
+  @Nullable Checkpoint findCheckpoint(LoadRequest request, LoadRecord record) {
+    for (Checkpoint local : checkpoints) {
+      if (local.getRecord().loadId().equals(record.loadId())) {
+        return local.mergeRecord(record);
       }
     }
-    return createCheckpoint(
-        request, request.createRecord(false), LoadState.Kind.OWN_IDS, previous != null);
+    if (record.complete() || record.progress() != null) {
+      return createCheckpoint(request, record, LoadState.Kind.RECORDED, true).mergeRecord(record);
+    }
+    if (request.flags().restarts) {
+      return null;
+    }
+    throw new IllegalArgumentException(
+        "the load of this file is unfinished, but neither the index nor this --state-directory says"
+            + " which rows are saved, so no row was written. Resume it with its own state"
+            + " directory, unless the index was restored since. Or pass --restart, which writes"
+            + " each row with an id again, and creates each missing document, even one that was"
+            + " deleted since.");
   }
 
   /** Throws if the latest load from the file's path had other content. */
@@ -75,14 +76,8 @@ final class LoadHistory {
     Checkpoint previous =
         findLatest(load -> !Collections.disjoint(load.paths(), request.file().getPaths()));
     if (previous != null && !request.hasContentOf(previous.getRecord())) {
-      throw createChangedFileError(request);
+      throw request.createChangedFileError();
     }
-  }
-
-  private static IllegalArgumentException createChangedFileError(LoadRequest request) {
-    return new IllegalArgumentException(
-        "[%s] has changed since it was loaded into this index. To add only corrected rows, put them in a new file. %s"
-            .formatted(request.file().givenPath(), RESTART_ADVICE));
   }
 
   /**

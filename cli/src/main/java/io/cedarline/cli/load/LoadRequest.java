@@ -4,6 +4,7 @@ import io.cedarline.metadata.state.LoadRecord;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * What one command asks for.
@@ -17,16 +18,50 @@ record LoadRequest(
     long rowCount,
     RepeatOptions flags,
     Supplier<LoadMappings> mappings) {
+  static final String RESTART_ADVICE =
+      "--restart loads the whole file again: each row is then a new write and a new feed event";
+
   LoadRecord createRecord(boolean replacesRows) {
     return new LoadRecord(
         UUID.randomUUID(),
         file.contentHash(),
         file.givenPath().toFile().getName(),
-        options,
+        abbreviateText(options),
         mappings.get().getDigest(),
         replacesRows,
         false,
-        0);
+        0,
+        null);
+  }
+
+  /** Returns text that fits a record, and that differs for each {@code text}. */
+  static String abbreviateText(String text) {
+    if (text.length() <= LoadRecord.MAX_STRING_LENGTH) {
+      return text;
+    }
+    String suffix = "... " + DigestUtils.sha256Hex(text);
+    int end = LoadRecord.MAX_STRING_LENGTH - suffix.length();
+    return text.substring(0, Character.isLowSurrogate(text.charAt(end)) ? end - 1 : end) + suffix;
+  }
+
+  static String describeOptions(LoadRecord record) {
+    return record.options()
+        + " for --id-field, --format, --encoding, --skip-lines, --delimiter, --decimal-separator"
+        + " and --date-format";
+  }
+
+  IllegalArgumentException createChangedFileError() {
+    return new IllegalArgumentException(
+        "[%s] has changed since it was loaded into this index. To add only corrected rows, put them in a new file. %s"
+            .formatted(file.givenPath(), RESTART_ADVICE));
+  }
+
+  boolean hasOptionsOf(LoadRecord record) {
+    return record.options().equals(abbreviateText(options));
+  }
+
+  boolean hasOnlyRejectedRows(LoadRecord record) {
+    return rowCount > 0 && record.rejectedRows() == rowCount;
   }
 
   boolean hasContentOf(LoadRecord record) {

@@ -22,9 +22,9 @@ record LoadState(
     @Nullable String alias) {
   /** Where the ids come from, and what has the record. */
   enum Kind {
-    /** Every row has its own id, and only the checkpoint has the record. */
+    /** Every row has its own id, and the load began without a record, so a backup may lack one. */
     OWN_IDS,
-    /** Some ids are derived, and the index has the record. */
+    /** The index has the record, unless it has forgotten it. */
     RECORDED,
     /** Some ids are derived, but the feature level was too low for the index to take the record. */
     UNRECORDED,

@@ -1,5 +1,6 @@
 package io.cedarline.cli.load;
 
+import com.carrotsearch.hppc.BitSet;
 import io.cedarline.cli.input.RecordText;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
@@ -18,6 +19,7 @@ import java.util.concurrent.Future;
  */
 final class RowPipeline {
   private final Checkpoint start;
+  private final BitSet loadedLines;
   private final BatchWriter writer;
   private final int maxRowCount;
   private final Runnable fileCheck;
@@ -28,14 +30,19 @@ final class RowPipeline {
   private Batch batch = new Batch();
   private long rowCount;
 
-  /** {@code fileCheck} throws if the file has changed, and runs before each batch is written. */
+  /**
+   * @param loadedLines those whose rows the index has, although {@code start} does not say so
+   * @param fileCheck throws if the file has changed, and runs before each batch is written
+   */
   RowPipeline(
       Checkpoint start,
+      BitSet loadedLines,
       BatchWriter writer,
       int maxRowCount,
       Runnable fileCheck,
       ProgressBar progress) {
     this.start = start;
+    this.loadedLines = loadedLines;
     this.writer = writer;
     this.maxRowCount = maxRowCount;
     this.fileCheck = fileCheck;
@@ -65,6 +72,7 @@ final class RowPipeline {
     switch (row) {
       case Row.Rejected(long line, String reason) ->
           batch.addRejection(new Rejection(rowNumber, text, line, reason));
+      case Row.Write write when loadedLines.get(write.line()) -> batch.addLoadedRow();
       case Row.Write write when isTooLarge(write) ->
           batch.addRejection(
               new Rejection(

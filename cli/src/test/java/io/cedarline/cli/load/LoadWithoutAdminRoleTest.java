@@ -42,9 +42,11 @@ class LoadWithoutAdminRoleTest {
   }
 
   private void answerRequest(HttpExchange exchange) throws IOException {
-    int status = exchange.getRequestMethod().equals("GET") ? 200 : 403;
-    String body = "{}";
-    if (status == 200 && exchange.getRequestURI().getPath().equals("/items")) {
+    String path = exchange.getRequestURI().getPath();
+    int status =
+        exchange.getRequestMethod().equals("GET") || path.endsWith("/_refresh") ? 200 : 403;
+    String body = path.endsWith("/_count") ? "{'count':0}" : "{}";
+    if (status == 200 && path.equals("/items")) {
       status = indexStatus;
       body = "{'items':{'settings':{'index':{'uuid':'0-0-0-0-1'}},'mappings':" + mappings + "}}";
     }

@@ -1,5 +1,7 @@
 package io.cedarline.metadata.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param mappingsDigest of the mappings by which rows are converted; empty if it is unknown
  * @param replacesRows whether it overwrites documents that other options or mappings made
  * @param rejectedRows the number of rows that are not loaded, once it is complete
+ * @param progress null if the load is complete, or if the index does not know how far it has come
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record LoadRecord(
@@ -26,10 +29,30 @@ public record LoadRecord(
     String mappingsDigest,
     boolean replacesRows,
     boolean complete,
-    long rejectedRows) {
+    long rejectedRows,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LoadProgress progress) {
+  public static final int MAX_STRING_LENGTH = 512;
+
   /** Returns null if {@code records} is empty. */
   public static @Nullable UUID findLastId(List<LoadRecord> records) {
     return records.isEmpty() ? null : records.getLast().loadId;
+  }
+
+  /**
+   * Returns the records for a backup whose documents were read between {@code before} and {@code
+   * after}. The backup may have any part of a load that wrote meanwhile, so its progress is
+   * unknown.
+   */
+  public static List<LoadRecord> mergeSnapshots(List<LoadRecord> before, List<LoadRecord> after) {
+    return after.stream()
+        .map(load -> before.contains(load) ? load : load.withProgress(null))
+        .toList();
+  }
+
+  /** Returns that of the progress, or -1 if there is none. */
+  @JsonIgnore
+  public long getRevision() {
+    return progress == null ? -1 : progress.revision();
   }
 
   public int countCharacters() {
@@ -38,6 +61,20 @@ public record LoadRecord(
 
   public LoadRecord markComplete(long rejectedRowCount) {
     return new LoadRecord(
-        loadId, sha256, fileName, options, mappingsDigest, replacesRows, true, rejectedRowCount);
+        loadId,
+        sha256,
+        fileName,
+        options,
+        mappingsDigest,
+        replacesRows,
+        true,
+        rejectedRowCount,
+        null);
+  }
+
+  /** The result is unfinished. */
+  public LoadRecord withProgress(@Nullable LoadProgress newProgress) {
+    return new LoadRecord(
+        loadId, sha256, fileName, options, mappingsDigest, replacesRows, false, 0, newProgress);
   }
 }

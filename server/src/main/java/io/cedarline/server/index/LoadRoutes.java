@@ -14,19 +14,22 @@ import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.metadata.group.MetadataCommand;
+import io.cedarline.metadata.index.AdvanceLoad;
 import io.cedarline.metadata.index.DeleteLoadRecord;
 import io.cedarline.metadata.index.RecordLoads;
+import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.IndexNames;
+import io.cedarline.metadata.state.LoadProgress;
 import io.cedarline.metadata.state.LoadRecord;
 import io.cedarline.search.parse.JsonOptions;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
-/** The records that an index keeps of the files that {@code cedarline load} derived ids for. */
+/** The records that an index keeps of the files that {@code cedarline load} has written. */
 public record LoadRoutes(MetadataReader reader) {
-  private static final int MAX_STRING_LENGTH = 512;
-
   public void register(Router router) {
     router.add(Route.of(Role.READ, GET).at("/{index}/_loads").handledBy(this::listLoads));
     router.add(
@@ -35,6 +38,12 @@ public record LoadRoutes(MetadataReader reader) {
             .withParameters(IndexChangeRoutes.TIMEOUT_PARAMETERS)
             .withBody()
             .handledBy(this::recordLoads));
+    router.add(
+        Route.of(Role.WRITE, POST)
+            .at("/_loads/{index_uuid}/{load_id}")
+            .withParameters(IndexChangeRoutes.TIMEOUT_PARAMETERS)
+            .withBody()
+            .handledBy(this::advanceLoad));
     router.add(
         Route.of(Role.WRITE, DELETE)
             .at("/{index}/_loads/{load_id}")
@@ -47,11 +56,16 @@ public record LoadRoutes(MetadataReader reader) {
     return reader
         .fences()
         .resolveIndex(state -> IndexNames.resolveSingle(state, name))
-        .thenApply(
-            index ->
-                RestResponse.ofJson(
-                    200,
-                    Map.of("index_uuid", index.value().uuid(), "loads", index.value().loads())));
+        .thenApply(index -> RestResponse.ofJson(200, describeLoads(index.value())));
+  }
+
+  private static Map<String, Object> describeLoads(IndexMetadata index) {
+    IndexMetadata.RestoreSource source = index.restoreSource();
+    List<UUID> sourceUuids =
+        source == null
+            ? List.of()
+            : Stream.of(source.indexUuid(), source.originalUuid()).distinct().toList();
+    return Map.of("index_uuid", index.uuid(), "restored_from", sourceUuids, "loads", index.loads());
   }
 
   private CompletableFuture<RestResponse> recordLoads(RestRequest request) {
@@ -66,20 +80,36 @@ public record LoadRoutes(MetadataReader reader) {
             options.findString("if_last_load_id", LoadRoutes::parseUuid),
             options.getList("loads", LoadRoutes::parseRecord));
     options.rejectUnreadKeys();
-    return submitCommand(request, command);
+    boolean hasProgress = command.records().stream().anyMatch(load -> load.progress() != null);
+    return submitCommand(request, command, hasProgress ? FeatureLevel.FOURTH : FeatureLevel.THIRD);
+  }
+
+  private CompletableFuture<RestResponse> advanceLoad(RestRequest request) {
+    AdvanceLoad command =
+        new AdvanceLoad(
+            parseUuid(request.getPathParameter("index_uuid")),
+            parseUuid(request.getPathParameter("load_id")),
+            parseProgress(request.parseJsonBody()));
+    return submitCommand(request, command, FeatureLevel.FOURTH);
   }
 
   private CompletableFuture<RestResponse> deleteRecord(RestRequest request) {
     UUID loadId = parseUuid(request.getPathParameter("load_id"));
-    return submitCommand(request, new DeleteLoadRecord(request.getPathParameter("index"), loadId));
+    return submitCommand(
+        request,
+        new DeleteLoadRecord(request.getPathParameter("index"), loadId),
+        FeatureLevel.THIRD);
   }
 
   /** A metadata leader of an earlier release could not decode the command. */
   private CompletableFuture<RestResponse> submitCommand(
-      RestRequest request, MetadataCommand command) {
-    if (reader.metadata().getState().featureLevel() < FeatureLevel.THIRD) {
+      RestRequest request, MetadataCommand command, int level) {
+    if (reader.metadata().getState().featureLevel() < level) {
       throw new CedarlineException(
-          ErrorType.ILLEGAL_ARGUMENT, "records of loads need feature level " + FeatureLevel.THIRD);
+          ErrorType.ILLEGAL_ARGUMENT,
+          (level == FeatureLevel.THIRD ? "records of loads need" : "the progress of a load needs")
+              + " feature level "
+              + level);
     }
     return reader
         .metadata()
@@ -89,12 +119,6 @@ public record LoadRoutes(MetadataReader reader) {
 
   private static LoadRecord parseRecord(JsonNode json) {
     JsonOptions options = new JsonOptions("loads", json);
-    JsonNode rejectedRows = options.require("rejected_rows");
-    if (!rejectedRows.isIntegralNumber()
-        || !rejectedRows.canConvertToLong()
-        || rejectedRows.asLong() < 0) {
-      throw options.createValueError("rejected_rows", "an integer of at least 0");
-    }
     LoadRecord record =
         new LoadRecord(
             parseUuid(options.requireString("load_id")),
@@ -104,16 +128,44 @@ public record LoadRoutes(MetadataReader reader) {
             requireShortString(options, "mappings_digest"),
             options.getBoolean("replaces_rows", false),
             options.getBoolean("complete", false),
-            rejectedRows.asLong());
+            requireLong(options, "rejected_rows", 0),
+            options.find("progress", LoadRoutes::parseProgress));
     options.rejectUnreadKeys();
     return record;
   }
 
+  private static LoadProgress parseProgress(JsonNode json) {
+    JsonOptions options = new JsonOptions("progress", json);
+    long firstRow = requireLong(options, "first_row", 0);
+    LoadProgress progress =
+        new LoadProgress(
+            requireLong(options, "revision", 0),
+            firstRow,
+            requireLong(options, "end_row", firstRow),
+            requireLong(options, "key_millis", 0),
+            requireLong(options, "key_nonce", Long.MIN_VALUE),
+            requireLong(options, "written_rows", 0),
+            requireLong(options, "unchanged_rows", 0),
+            requireLong(options, "rejected_rows", 0),
+            requireLong(options, "skipped_rows", 0),
+            options.find("alias") == null ? null : requireShortString(options, "alias"));
+    options.rejectUnreadKeys();
+    return progress;
+  }
+
+  private static long requireLong(JsonOptions options, String key, long minimum) {
+    JsonNode value = options.require(key);
+    if (!value.isIntegralNumber() || !value.canConvertToLong() || value.asLong() < minimum) {
+      throw options.createValueError(key, "an integer of at least " + minimum);
+    }
+    return value.asLong();
+  }
+
   private static String requireShortString(JsonOptions options, String key) {
     String text = options.requireString(key);
-    if (text.length() > MAX_STRING_LENGTH) {
+    if (text.length() > LoadRecord.MAX_STRING_LENGTH) {
       throw options.createError(
-          "[%s] has more than %d characters".formatted(key, MAX_STRING_LENGTH));
+          "[%s] has more than %d characters".formatted(key, LoadRecord.MAX_STRING_LENGTH));
     }
     return text;
   }

@@ -1,0 +1,87 @@
+package io.cedarline.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.cli.input.FieldMappings;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.commons.codec.digest.MurmurHash3;
+
+/**
+ * A hash of 128 bits of a document's values, as the types of their fields compare them. {@code
+ * "12.50"} equals {@code 12.5} in a numeric field, but not in a keyword. One thread owns it.
+ */
+final class ValueHashes {
+  private static final Set<String> TEXT_TYPES = Set.of("text", "keyword");
+
+  private final FieldMappings mappings;
+  private long firstHalf;
+  private long secondHalf;
+  private boolean hasRetypedValue;
+
+  ValueHashes(JsonNode document, FieldMappings mappings) {
+    this.mappings = mappings;
+    addValue("", "", document);
+  }
+
+  long getFirstHalf() {
+    return firstHalf;
+  }
+
+  long getSecondHalf() {
+    return secondHalf;
+  }
+
+  /** Returns whether a text field has a number or a boolean, as after a change of its type. */
+  boolean hasRetypedValue() {
+    return hasRetypedValue;
+  }
+
+  /** {@code location} is {@code path} with the indices of arrays. */
+  private void addValue(String path, String location, JsonNode value) {
+    if (value.isObject()) {
+      for (Map.Entry<String, JsonNode> field : value.properties()) {
+        String name = field.getKey();
+        addValue(
+            path.isEmpty() ? name : path + "." + name, location + "." + name, field.getValue());
+      }
+    } else if (value.isArray()) {
+      for (int i = 0; i < value.size(); i++) {
+        addValue(path, location + "[" + i, value.get(i));
+      }
+    } else if (!value.isNull()) {
+      String type = Objects.requireNonNullElse(mappings.findType(path), "");
+      hasRetypedValue |= TEXT_TYPES.contains(type) && !value.isTextual();
+      long[] hash =
+          MurmurHash3.hash128x64((location + "\0" + normalizeScalar(type, value)).getBytes(UTF_8));
+      firstHalf += hash[0];
+      secondHalf += hash[1];
+    }
+  }
+
+  private static String normalizeScalar(String type, JsonNode value) {
+    if (FieldMappings.isNumericType(type) || (value.isNumber() && !TEXT_TYPES.contains(type))) {
+      return DocumentHashes.normalizeNumber(value);
+    }
+    return switch (type) {
+      case "boolean" -> value.asText().toLowerCase(Locale.ROOT);
+      case "date" -> normalizeTime(value.asText());
+      default -> value.asText();
+    };
+  }
+
+  /** A time without an offset is in UTC, and a day is its first instant. */
+  private static String normalizeTime(String text) {
+    String suffix = text.indexOf('T') < 0 ? "T00:00Z" : text.matches(".*T[:.\\d]+") ? "Z" : "";
+    try {
+      return OffsetDateTime.parse(text + suffix).toInstant().toString();
+    } catch (DateTimeParseException _) {
+      return text;
+    }
+  }
+}

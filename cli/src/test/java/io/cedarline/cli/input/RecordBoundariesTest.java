@@ -1,0 +1,54 @@
+package io.cedarline.cli.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where a record ends, and which id it has, if it is malformed. */
+class RecordBoundariesTest extends InputFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"|", ";", ",", "\t", ":"})
+  void literalQuotesAroundWholeRowsStopTheLoad(String delimiter) {
+    String content = "sku|title|price~A|'Vintage lamp|50~B|Chair|60~~C|TV 32'|700~D|Desk|80~";
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readContent(content.replace("|", delimiter), "--delimiter", delimiter))
+        .withMessageContainingAll("line 2", "whole rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sku,title,price~A,'Lamp, red~new, boxed',50~B,Desk,80",
+        "sku|title|price~A|'Lamp | red~new'|50~B|Desk|80",
+        "sku;title;price~A;'Lamp; red~new; boxed';50~B;'Desk; oak';80"
+      })
+  void aValueOfAFileWithQuotingMaySpanLines(String content) throws IOException {
+    assertThat(readContent(content)).hasSize(2).allMatch(row -> row.startsWith("index"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+sku,title,price~A,lamp, red,5~B,b,1~C,c,1 | [A]
+title,sku,price~lamp, red,A,5~b,B,1~c,C,1 | [red, A]
+{'price':5 EUR,'sku':'A\\u0042'}~{'sku':7} | [AB]
+{'sku': 12, broken~{'sku':7}              | [12]
+{'sku':{'$oid':'ab'},~{'sku':7}           | [ab]
+{'update':{'_id':'A'}}~{'doc':            | [A]
+{'delete':{'_id':1.10}}                   | [1.10]
+""")
+  void aMalformedRowHasEachPossibleId(String content, String expectedIds) throws IOException {
+    List<List<String>> ids = new ArrayList<>();
+    scanFile(writeContent(content), "--id-field=sku").readIds((rowIds, _) -> ids.add(rowIds));
+    assertThat(ids.getFirst()).hasToString(expectedIds);
+  }
+}

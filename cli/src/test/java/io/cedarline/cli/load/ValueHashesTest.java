@@ -1,0 +1,43 @@
+package io.cedarline.cli.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cli.input.FieldMappings;
+import io.cedarline.common.json.Json;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ValueHashesTest {
+  private static ValueHashes hashValue(String type, String value) throws IOException {
+    return new ValueHashes(
+        Json.MAPPER.readTree("{\"a\":" + value + "}"),
+        new FieldMappings(
+            Json.MAPPER.readTree("{\"properties\":{\"a\":{\"type\":\"" + type + "\"}}}")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+"""
+keyword | "02134"                     | "2134"                      | false
+keyword | "12.50"                     | "12.5"                      | false
+keyword | "TRUE"                      | "true"                      | false
+keyword | "NA"                        | null                        | false
+keyword | "2130"                      | 2130                        | true
+double  | "12.50"                     | 12.5                        | true
+boolean | "TRUE"                      | true                        | true
+date    | "2024-01-01T10:00:00+09:00" | "2024-01-01T10:00:00-05:00" | false
+date    | "2024-01-01T10:00:00+09:00" | "2024-01-01T01:00:00"       | true
+date    | "2024-01-01"                | "2024-01-01T00:00:00.000Z"  | true
+long    | [1,2]                       | [2,1]                       | false
+""")
+  void comparesValuesByTheTypeOfTheirField(
+      String type, String firstValue, String secondValue, boolean expected) throws IOException {
+    ValueHashes first = hashValue(type, firstValue);
+    ValueHashes second = hashValue(type, secondValue);
+    assertThat(first.getFirstHalf() == second.getFirstHalf()).isEqualTo(expected);
+    assertThat(first.getSecondHalf() == second.getSecondHalf()).isEqualTo(expected);
+  }
+}
