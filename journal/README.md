@@ -72,6 +72,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [load-export-values](load-export-values.md) | Values that exports made `load` misread |
 | [load-generators](load-generators.md) | Load from several machines |
 | [load-identity](load-identity.md) | The ids of rows without ids |
+| [load-progress](load-progress.md) | The index records how far a load has come |
 | [load-repeats](load-repeats.md) | A second load: pairing rows, empty columns and changed options |
 | [load-types](load-types.md) | The loader's column types |
 | [load](load.md) | Loading a file exactly once |

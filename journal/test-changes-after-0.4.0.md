@@ -5,3 +5,10 @@
 | `BackupIT`, the unknown manifest version | Replaces version 4 by 5, instead of 3 by 4. | A new backup has version 4, so 5 is the first unknown one. |
 | `UpgradeIT`, the level at the start | Expects the stored level, or 2 for data of level 1. | It expects 2 for the same fixtures as before, and 3 for that of 0.4.0. |
 | `rollback_to_previous_release.py` | Runs from 0.4.0, and then from 0.3.0. | The run from 0.3.0 is unchanged. |
+| `LoadIdentityIT.aBackupHasTheRecordsOfItsStart` | Is `aBackupHasTheProgressOfALoadUnlessItWroteMeanwhile`, with a second case. | It counts the 7 events of the restored index instead of the summary's words, and the new case completes the load between the two reads of the records. |
+| `LoadIdentityIT.aRestartWithAnotherDateFormatReplacesTheDocuments` | Expects the document of the rejected row to stay. | Its deletion was the cause of connectors-1. The test now also requires that the row is not offered for appending. |
+| `LoadIdentityIT.anUnfinishedLoadResumesWithoutItsCheckpointAndBlocksOtherFiles`, `LoadSequenceIT` | Expect a resumption from the record after a lost checkpoint. | The events are checked as before, and the model no longer allows a replacement to repeat rows. |
+| `LoadIdentityIT.twoLoadersOfOneFileWriteEachRowOnce` | The overtaken command exits with 1. | It still requires one event for each row, and that a further run sends nothing. |
+| `LoadIdentityIT.expiredKeysLeaveNoDoubtAboutRowsWithoutIds` | Backdates the keys in the record instead of the checkpoint, and has a longer name. | The assertions are the same. A new test has a missing document. |
+| `LoadIT.resumesFromACheckpointOfFormatVersion1` | Also deletes the record. | The release of that format kept none. |
+| `LoadIT.aRestartAfterAFailedRefreshWritesNothingAgain`, `LoadWithoutAdminRoleTest` | Let the refresh before the first row succeed. | That refresh is new. The fault and the assertions are the same. |
