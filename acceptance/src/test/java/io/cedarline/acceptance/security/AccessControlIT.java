@@ -186,6 +186,19 @@ class AccessControlIT {
   }
 
   @Test
+  void computesWithStoredValuesOnlyForReaders() throws IOException {
+    ApiClient writer = clientsByRole.get("write");
+    String increment = "{\"script\":\"ctx._source.n += 1\",\"upsert\":{\"n\":1}}\n";
+
+    assertStatus(writer.send("POST", "/counters/_update/1", increment), 403);
+    assertStatus(
+        writer.send("POST", "/counters/_bulk", "{\"update\":{\"_id\":\"1\"}}\n" + increment), 403);
+    assertStatus(sendAsAdmin("POST", "/counters/_update/1?timeout=50s", increment), 201);
+    assertStatus(
+        writer.send("POST", "/counters/_update/1", "{\"script\":\"ctx._source.n = 5\"}"), 200);
+  }
+
+  @Test
   void returnsTheSourceOfAnUpdateOnlyToReaders() throws IOException {
     ApiClient writer = clientsByRole.get("write");
     String action = "{\"update\":{\"_id\":\"1\"}}\n";

@@ -8,9 +8,11 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -55,6 +57,8 @@ public final class Json {
               .maxNestingDepth(Limits.MAX_JSON_DEPTH)
               .maxNameLength(Limits.MAX_JSON_NAME_LENGTH)
               .maxTokenCount(Limits.MAX_JSON_TOKENS));
+
+  private static final ObjectWriter WRITER = MAPPER.writer();
 
   private Json() {}
 
@@ -149,8 +153,17 @@ public final class Json {
   }
 
   public static byte[] toBytes(Object value) {
+    return writeBytes(WRITER, value);
+  }
+
+  /** Like {@link #toBytes}, but an emoji takes its 4 bytes of UTF-8, not 12 bytes of escapes. */
+  public static byte[] toCompactBytes(Object value) {
+    return writeBytes(WRITER.with(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8), value);
+  }
+
+  private static byte[] writeBytes(ObjectWriter writer, Object value) {
     try {
-      return MAPPER.writeValueAsBytes(value);
+      return writer.writeValueAsBytes(value);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * an unmapped key, such as a host name, a dot has no meaning. One thread owns an instance.
  */
 final class DottedKeyMerger {
-  private record Location(RawObject owner, String key) {
+  record Location(RawObject owner, String key) {
     void remove() {
       owner.removeKey(key);
     }
@@ -41,6 +41,21 @@ final class DottedKeyMerger {
     DottedKeyMerger merger = new DottedKeyMerger();
     merger.addLocations(root, target);
     merger.moveFields(root, changes);
+  }
+
+  /** Returns where {@code source} has the mapped field or object {@code path}. */
+  static List<Location> findSpellings(ObjectMapping root, RawObject source, String path) {
+    DottedKeyMerger merger = new DottedKeyMerger();
+    merger.addLocations(root, source);
+    merger.requireNoArrayAbove(path);
+    return merger.locations.getOrDefault(path, List.of());
+  }
+
+  /** Removes everything below {@code path}, and all spellings of it but the first. */
+  static void removeOtherSpellings(ObjectMapping root, RawObject source, String path) {
+    DottedKeyMerger merger = new DottedKeyMerger();
+    merger.addLocations(root, source);
+    merger.prepareReplacement(path);
   }
 
   private void addLocations(ObjectMapping mapping, RawObject object) {

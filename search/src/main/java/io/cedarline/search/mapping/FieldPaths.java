@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
@@ -51,6 +52,16 @@ final class FieldPaths {
     Map<List<String>, ArrayNode> valuesBySpelling = new LinkedHashMap<>();
     collectValues(object, path, List.of(), valuesBySpelling);
     return List.copyOf(valuesBySpelling.values());
+  }
+
+  /**
+   * Returns a source that has only {@code value}, with an object for each parent of {@code path}.
+   */
+  static ObjectNode createSource(String path, JsonNode value) {
+    String[] names = path.split("\\.", 2);
+    return Json.MAPPER
+        .createObjectNode()
+        .set(names[0], names.length == 1 ? value : createSource(names[1], value));
   }
 
   private static void collectValues(

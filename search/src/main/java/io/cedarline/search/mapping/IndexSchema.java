@@ -392,19 +392,25 @@ public final class IndexSchema {
   }
 
   /**
-   * Returns the lowest value that {@code source} indexes in a date field, in epoch millis. If the
-   * source spells the path in several ways, one may be the renewal of another, so the latest
-   * counts.
+   * Returns the lowest value that {@code source} indexes in the date field {@code path}, in epoch
+   * millis. If the source spells one of the field's inputs in several ways, one may be the renewal
+   * of another, so the latest of them counts.
    */
   public OptionalLong readDate(String path, ObjectNode source) {
-    List<JsonNode> spellings = FieldPaths.findValues(source, path);
-    if (spellings.size() <= 1) {
-      return readLowestDate(path, source);
-    }
-    return spellings.stream()
-        .map(value -> readLowestDate(path, source.objectNode().set(path, value)))
-        .max(Comparator.comparingLong(date -> date.orElse(Long.MAX_VALUE)))
-        .orElseThrow();
+    return mappings.listInputPaths(path).stream()
+        .flatMapToLong(
+            inputPath ->
+                FieldPaths.findValues(source, inputPath).stream()
+                    .map(value -> readLowestDate(path, FieldPaths.createSource(inputPath, value)))
+                    .max(Comparator.comparingLong(date -> date.orElse(Long.MAX_VALUE)))
+                    .orElse(OptionalLong.empty())
+                    .stream())
+        .min();
+  }
+
+  /** Returns an editor of {@code source}, which must be a valid JSON object. */
+  public SourceEditor createEditor(byte[] source) {
+    return new SourceEditor(mappings, source);
   }
 
   /**

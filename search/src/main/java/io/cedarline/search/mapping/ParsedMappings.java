@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A whole {@code mappings} object.
@@ -41,6 +42,21 @@ record ParsedMappings(
     addFields(root, fields, copiedFields);
     return new ParsedMappings(
         root, dynamicRules, fields, Map.copyOf(copiedFields), new NestedPaths(root));
+  }
+
+  /**
+   * Returns the paths in a source whose values the field or multi-field {@code path} indexes: its
+   * own or its parent's, and those that are copied there.
+   */
+  List<String> listInputPaths(String path) {
+    String parentPath = path.substring(0, Math.max(0, path.lastIndexOf('.')));
+    String ownPath = fields.containsKey(parentPath) ? parentPath : path;
+    return Stream.concat(
+            Stream.of(ownPath),
+            copiedFields.entrySet().stream()
+                .filter(entry -> entry.getValue().contains(ownPath))
+                .map(Map.Entry::getKey))
+        .toList();
   }
 
   private static void addFields(

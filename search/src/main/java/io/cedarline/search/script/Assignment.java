@@ -4,18 +4,20 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.LongNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cedarline.common.error.CedarlineException;
-import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.mapping.SourceEditor;
+import io.cedarline.search.source.RawObject;
+import io.cedarline.search.source.RawSlice;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 
 /**
  * One statement of a script. Its arithmetic is that of Painless, except that an overflow is an
- * error.
+ * error, and that no fraction is dropped.
  */
 record Assignment(List<String> path, Operator operator, JsonNode operand) {
   enum Operator {
@@ -23,7 +25,7 @@ record Assignment(List<String> path, Operator operator, JsonNode operand) {
     /** {@code a = a + b}, whose result has the wider of the two types. */
     ADD,
     SUBTRACT,
-    /** {@code a += b}, whose result is cast to the type of {@code a}. */
+    /** {@code a += b}, whose result keeps the type of {@code a} if that loses no fraction. */
     COMPOUND_ADD,
     COMPOUND_SUBTRACT;
 
@@ -36,43 +38,47 @@ record Assignment(List<String> path, Operator operator, JsonNode operand) {
     }
   }
 
-  void applyTo(ObjectNode document) {
-    ObjectNode parent = document;
-    for (String key : path.subList(0, path.size() - 1)) {
-      if (!(parent.get(key) instanceof ObjectNode child)) {
-        throw createError("has the parent [%s], which is missing or not an object".formatted(key));
-      }
-      parent = child;
-    }
-    parent.set(
-        path.getLast(),
-        operator == Operator.SET ? operand.deepCopy() : computeResult(parent.path(path.getLast())));
+  void applyTo(SourceEditor document) {
+    document.replaceValue(path, operator == Operator.SET ? operand : computeResult(document));
   }
 
-  private JsonNode computeResult(JsonNode current) {
+  private JsonNode computeResult(SourceEditor document) {
+    JsonNode current =
+        switch (document.findValue(path)) {
+          case RawSlice slice -> slice.parseValue();
+          case RawObject _ -> throw createTypeError(JsonNodeType.OBJECT);
+          case null -> throw createTypeError(JsonNodeType.MISSING);
+        };
     if (operator.isAddition() && current.isTextual() && operand.isTextual()) {
       return TextNode.valueOf(current.asText() + operand.asText());
     } else if (!current.isNumber() || !operand.isNumber()) {
-      throw createError(
-          "is %s and its operand is %s, but both must be numbers, or strings to concatenate"
-              .formatted(current.getNodeType(), operand.getNodeType()));
+      throw createTypeError(current.getNodeType());
     }
-    if (current.isIntegralNumber() && operand.isIntegralNumber()) {
-      BigInteger addend =
-          operator.isAddition() ? operand.bigIntegerValue() : operand.bigIntegerValue().negate();
-      return createInteger(
-          current.bigIntegerValue().add(addend),
-          isInt(current) && (operator.isCompound() || isInt(operand)));
-    }
-    double result =
-        current.doubleValue()
-            + (operator.isAddition() ? operand.doubleValue() : -operand.doubleValue());
-    if (!Double.isFinite(result)) {
+    double addend = operator.isAddition() ? operand.doubleValue() : -operand.doubleValue();
+    if (!Double.isFinite(current.doubleValue() + addend)) {
       throw createError("would overflow a double");
     }
-    return operator.isCompound() && current.isIntegralNumber()
-        ? createInteger(new BigDecimal(result).toBigInteger(), isInt(current))
-        : DoubleNode.valueOf(result);
+    boolean keepsType = operator.isCompound() && current.isIntegralNumber();
+    if (current.isIntegralNumber() && operand.isIntegralNumber()) {
+      BigInteger integer = operand.bigIntegerValue();
+      return createInteger(
+          current.bigIntegerValue().add(operator.isAddition() ? integer : integer.negate()),
+          isInt(current) && (keepsType || isInt(operand)));
+    } else if (keepsType && addend == Math.rint(addend)) {
+      return createInteger(
+          current.bigIntegerValue().add(new BigDecimal(addend).toBigInteger()), isInt(current));
+    } else if (keepsType && document.isIntegerField(path)) {
+      throw createError(
+          "is mapped as an integer, so it cannot change by the fraction [%s]; change its type with [_rollover]"
+              .formatted(operand.asText()));
+    }
+    return DoubleNode.valueOf(current.doubleValue() + addend);
+  }
+
+  private CedarlineException createTypeError(JsonNodeType currentType) {
+    return createError(
+        "is %s and its operand is %s, but both must be numbers, or strings to concatenate"
+            .formatted(currentType, operand.getNodeType()));
   }
 
   private static boolean isInt(JsonNode number) {
@@ -91,8 +97,6 @@ record Assignment(List<String> path, Operator operator, JsonNode operand) {
   }
 
   private CedarlineException createError(String problem) {
-    return new CedarlineException(
-        ErrorType.ILLEGAL_ARGUMENT,
-        "failed to execute script: field [%s] %s".formatted(String.join(".", path), problem));
+    return SourceEditor.createError(path, problem);
   }
 }

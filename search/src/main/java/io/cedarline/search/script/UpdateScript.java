@@ -1,17 +1,17 @@
 package io.cedarline.search.script;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.SourceEditor;
 import io.cedarline.search.parse.JsonOptions;
-import io.cedarline.search.source.RawObject;
 import java.util.List;
 import java.util.Map;
 
-/** A parsed script, which is a pure function of a document's source. Immutable. */
+/** A parsed script, which is a pure function of a source and its mappings. Immutable. */
 public final class UpdateScript {
   private final List<Assignment> assignments;
 
@@ -28,7 +28,7 @@ public final class UpdateScript {
         script.isTextual() ? Json.MAPPER.createObjectNode().set("source", script) : script;
     long byteCount = 0;
     for (Assignment assignment : parseAssignments(object)) {
-      byteCount += Json.toBytes(assignment.operand()).length;
+      byteCount += Json.toCompactBytes(assignment.operand()).length;
       if (byteCount > Limits.MAX_DOCUMENT_BYTES) {
         throw new CedarlineException(
             ErrorType.CONTENT_TOO_LONG,
@@ -54,27 +54,18 @@ public final class UpdateScript {
         .parseStatements();
   }
 
+  /** Returns whether the result, or a failure, depends on a stored value. */
+  public boolean readsValues() {
+    return assignments.stream().anyMatch(each -> each.operator() != Assignment.Operator.SET);
+  }
+
   /**
-   * Returns the updated source, in which the top-level fields that no statement names keep their
-   * bytes. Throws {@link CedarlineException} if a statement does not fit the document.
-   *
-   * @param document the parsed {@code source}, which is modified
+   * Returns the updated source, in which the values that no statement names keep their bytes.
+   * Throws {@link CedarlineException} if a statement does not fit the document.
    */
-  public byte[] applyTo(byte[] source, ObjectNode document) {
-    ObjectNode nulls = Json.MAPPER.createObjectNode();
-    ObjectNode changes = Json.MAPPER.createObjectNode();
-    for (Assignment assignment : assignments) {
-      assignment.applyTo(document);
-      String key = assignment.path().getFirst();
-      nulls.putNull(key);
-      changes.set(key, document.get(key));
-    }
-    byte[] changedBytes = Json.toBytes(changes);
-    RawObject changedFields = RawObject.parse(changedBytes);
-    RawObject target = RawObject.parseForMerge(source, changedFields);
-    // Merging into null replaces an object instead of extending it.
-    target.merge(RawObject.parse(Json.toBytes(nulls)));
-    target.merge(changedFields);
-    return target.toBytes(source.length + changedBytes.length);
+  public byte[] applyTo(byte[] source, IndexSchema schema) {
+    SourceEditor document = schema.createEditor(source);
+    assignments.forEach(assignment -> assignment.applyTo(document));
+    return document.toBytes();
   }
 }

@@ -66,6 +66,11 @@ public final class RawObject implements RawValue {
     return getMember(key).value;
   }
 
+  public @Nullable RawValue findValue(String key) {
+    Member member = members.get(key);
+    return member == null ? null : member.value;
+  }
+
   private Member getMember(String key) {
     return Objects.requireNonNull(members.get(key));
   }
@@ -99,6 +104,18 @@ public final class RawObject implements RawValue {
         (key, change) -> {
           if (members.containsKey(key)) {
             mergeValue(key, change.value);
+          } else {
+            addMember(key, change);
+          }
+        });
+  }
+
+  /** Like {@link #merge}, but also replaces objects. */
+  public void replaceMembers(RawObject changes) {
+    changes.members.forEach(
+        (key, change) -> {
+          if (members.containsKey(key)) {
+            getMember(key).value = change.value;
           } else {
             addMember(key, change);
           }

@@ -1,5 +1,9 @@
 package io.cedarline.search.source;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.common.json.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
@@ -18,6 +22,15 @@ public final class RawSlice implements RawValue {
   /** Returns whether this value, which must fit the mapping of an object, holds any object. */
   public boolean containsObject() {
     return IntStream.range(start, end).anyMatch(index -> source[index] == '{');
+  }
+
+  /** Parses this slice, which must be a value. */
+  public JsonNode parseValue() {
+    try {
+      return Json.MAPPER.readTree(source, start, end - start);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

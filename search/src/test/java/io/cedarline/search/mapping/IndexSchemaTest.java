@@ -192,6 +192,23 @@ class IndexSchemaTest {
   }
 
   @Test
+  void readsLatestSpellingOfTheInputOfACopyTargetOrMultiField() {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            """
+            {'properties': {'due': {'type': 'date'},
+              'bids': {'type': 'nested', 'properties': {'ends': {'type': 'date', 'copy_to': 'due'}}},
+              'offer': {'properties': {'ends':
+                {'type': 'keyword', 'copy_to': 'due', 'fields': {'date': {'type': 'date'}}}}}}}
+            """);
+    ObjectNode source = parseJson("{'offer': {'ends': '90000'}, 'offer.ends': '20000'}");
+
+    assertThat(schema.readDate("due", source)).hasValue(90_000);
+    assertThat(schema.readDate("offer.ends.date", source)).hasValue(90_000);
+    assertThat(schema.readDate("due", parseJson("{'bids': [{'ends': 30000}]}"))).hasValue(30_000);
+  }
+
+  @Test
   void readsLatestSpellingAlsoBesideAnArrayOfObjects() {
     String array = "'seller': [{'active': 30000}, {'active': 20000}]";
 

@@ -9,12 +9,21 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TestSchemas;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** In scripts, $ stands for {@code ctx._source}. JSON has single quotes. */
 class UpdateScriptTest {
+  private static final IndexSchema SCHEMA =
+      TestSchemas.createSchema(
+          """
+          {'dynamic': false, 'properties': {'stock': {'type': 'long'}, 'price': {'type': 'double'},
+            'offer': {'properties': {'status': {'type': 'keyword'}, 'likes': {'type': 'long'}}}}}
+          """);
+
   private static ObjectNode parseJson(String text) {
     return Json.parseObject(text.replace('\'', '"').getBytes(UTF_8), ErrorType.INTERNAL, "JSON");
   }
@@ -24,7 +33,7 @@ class UpdateScriptTest {
     request.put("source", script.replace("$", "ctx._source"));
     byte[] result =
         UpdateScript.decodeScript(UpdateScript.encodeScript(request))
-            .applyTo(source.replace('\'', '"').getBytes(UTF_8), parseJson(source));
+            .applyTo(source.replace('\'', '"').getBytes(UTF_8), SCHEMA);
     return new String(result, UTF_8).replace('"', '\'');
   }
 
@@ -35,7 +44,18 @@ class UpdateScriptTest {
       textBlock =
           """
           $.a += params.n; $.a++; $['a'] -= -1; | {'b':1e3,'a':1,'c':'😀'} | {'b':1e3,'a':5,'c':'😀'}
-          $.a -= params['half']                 | {'a':20}                 | {'a':19}
+          $.a -= params['half']                 | {'a':20}                 | {'a':19.5}
+          $.price -= 0.5                        | {'price':20}             | {'price':19.5}
+          $.stock += 1.0                        | {'stock':9007199254740992} | {'stock':9007199254740993}
+          $.offer.status = 'sold'     | {'offer':{'likes':1},'offer.status':'a'} | {'offer':{'likes':1},'offer.status':'sold'}
+          $.offer.status = 'sold'     | {'offer':{'status':'a'},'offer.status':'b'} | {'offer':{'status':'sold'}}
+          $['offer.likes']++          | {'offer':{'likes':1}}              | {'offer':{'likes':2}}
+          $.offer.likes++             | {'offer.likes':1}                  | {'offer.likes':2}
+          $.offer = null              | {'offer.likes':1,'a':2}            | {'a':2,'offer':null}
+          $['host.com'] = 2           | {'host':{'com':1}}                 | {'host':{'com':1},'host.com':2}
+          $.offer.likes++             | {'offer':{'likes':1,'b':'😀','c':-0.0}} | {'offer':{'likes':2,'b':'😀','c':-0.0}}
+          $.a += '😀'                 | {'a':'😀'}                         | {'a':'😀😀'}
+          $.a += 'b'                  | {'a':'\\ud83d'}                    | {'a':'\\uD83Db'}
           $.a = $.a - params.half               | {'a':20}                 | {'a':19.5}
           $.a += 0.2                            | {'a':0.1}                | {'a':0.30000000000000004}
           $.a--                                 | {'a':9007199254740994}   | {'a':9007199254740993}
@@ -72,11 +92,18 @@ class UpdateScriptTest {
           $.missing += 1            | [missing] is MISSING
           $.text += 1               | [text] is STRING
           $.missing.x = 1           | parent [missing]
+          $.stock -= 0.5            | mapped as an integer
+          $.offer.likes++           | several values
+          $.offer += 1              | [offer] is OBJECT
           $.a++                     | overflow an int
           $.a += 1e10               | overflow an int
           """)
   void refusesOtherScripts(String script, String expectedReason) {
-    assertThatThrownBy(() -> applyScript(script, "{'a':2147483647,'text':'1'}"))
+    assertThatThrownBy(
+            () ->
+                applyScript(
+                    script,
+                    "{'a':2147483647,'text':'1','stock':20,'offer':{'likes':1},'offer.likes':2}"))
         .isInstanceOf(CedarlineException.class)
         .hasMessageContaining(expectedReason);
   }

@@ -6,6 +6,7 @@ import io.cedarline.common.security.Principal;
 import io.cedarline.common.security.Role;
 import io.cedarline.common.text.Utf8;
 import io.cedarline.search.fetch.SourceFilter;
+import io.cedarline.search.script.UpdateScript;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.Precondition;
 import io.cedarline.shard.mutation.WriteOutcome;
@@ -48,13 +49,23 @@ record WriteAction(
   /** A valid write, and what its response shows of the resulting document. */
   record Parsed(WriteItem item, SourceFilter sourceFilter) {
     /**
-     * An update reveals stored values if it returns the document, or compares them with its own.
+     * An update reveals stored values if it returns the document, compares them with its own, or
+     * computes with them, because an overflow fails it.
      */
     void checkPermission(Principal client) {
+      if (client.hasRole(Role.READ)) {
+        return;
+      }
       if (sourceFilter.enabled()
-          || (item.operation() instanceof Operation.Update update && update.detectsNoop())) {
+          || (item.operation() instanceof Operation.Update update && readsValues(update))) {
         client.checkRole(Role.READ);
       }
+    }
+
+    private static boolean readsValues(Operation.Update update) {
+      byte[] script = update.script();
+      return update.detectsNoop()
+          || (script != null && UpdateScript.decodeScript(script).readsValues());
     }
 
     /**

@@ -145,7 +145,7 @@ final class OperationEvaluator {
       Operation.Update update, byte[] source, IndexSchema schema) {
     byte[] script = update.script();
     if (script != null) {
-      return UpdateScript.decodeScript(script).applyTo(source, DocumentSources.parseStored(source));
+      return UpdateScript.decodeScript(script).applyTo(source, schema);
     }
     // The merge relies on valid JSON.
     ObjectNode _ = DocumentSources.parse(update.partialSource());
