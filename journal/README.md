@@ -21,6 +21,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [bounds-and-unions](bounds-and-unions.md) | Bounds for strings and ties, and cheaper unions |
 | [bulk-prefetch](bulk-prefetch.md) | Loading one shard with several cores |
 | [by-query](by-query.md) | A by-query task commits each batch before it writes it |
+| [clock-jumps](clock-jumps.md) | Clock jumps in a cluster of several nodes |
 | [cluster-simulation](cluster-simulation.md) | The cluster simulator |
 | [cold-nodes](cold-nodes.md) | A cold node declines queries, and warms up on copies of them |
 | [cold-start](cold-start.md) | Maintained results through a cold start |

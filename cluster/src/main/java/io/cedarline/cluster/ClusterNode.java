@@ -64,6 +64,7 @@ import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.ShardListener;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shardhost.ShardHost;
+import io.cedarline.shardhost.housekeeping.ClockJumpExchange;
 import io.cedarline.shardhost.housekeeping.ClusterClock;
 import io.cedarline.shardhost.housekeeping.ConfirmedClock;
 import io.cedarline.storage.log.RestoreRecord;
@@ -97,6 +98,7 @@ public final class ClusterNode {
   private final ReplicationHost replication;
   private final ClusterClock clusterClock;
   private final ConfirmedClock confirmedClock;
+  private final ClockJumpExchange clockJumps;
   private final ShardHost shards;
   private final ShardRouter router;
   private final FenceWaiter fenceWaiter;
@@ -176,11 +178,8 @@ public final class ClusterNode {
     replication.setMembershipCheck(membershipCheck);
     clusterClock = new ClusterClock(runtime, transport, this::listNodesLiveFirst);
     confirmedClock =
-        new ConfirmedClock(
-            clusterClock,
-            ports.disk(),
-            config.dataDirectory().resolve("confirmed-time"),
-            shortJobs);
+        new ConfirmedClock(clusterClock, ports.disk(), config.dataDirectory(), shortJobs);
+    clockJumps = new ClockJumpExchange(runtime, transport, clusterClock, confirmedClock);
     metadataGroup =
         new MetadataGroup(
             runtime,
@@ -204,7 +203,7 @@ public final class ClusterNode {
             ports.searchIndexStore(),
             new MetadataMappingRegistry(metadata, runtime.getExecutor(WorkerPool.PREFETCH)),
             clusterClock,
-            confirmedClock,
+            clockJumps::findConfirmedMillis,
             config.shards(),
             config.maxInFlightWriteBytes());
     router = new RetryingShardRouter(clock, leaders, endpoint, shards);
@@ -345,6 +344,7 @@ public final class ClusterNode {
     localState.startListeners();
     clusterClock.checkPeriodically(controlLoop);
     confirmedClock.storePeriodically(controlLoop);
+    clockJumps.exchangePeriodically(controlLoop);
     reconciler.reconcilePeriodically();
     heartbeats.runStep();
     progress.samplePeriodically();
@@ -421,8 +421,8 @@ public final class ClusterNode {
         .toList();
   }
 
-  public ConfirmedClock getConfirmedClock() {
-    return confirmedClock;
+  public ClockJumpExchange getClockJumps() {
+    return clockJumps;
   }
 
   public NodePorts getPorts() {

@@ -232,6 +232,15 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
               machine::flushStore, services.runtime().getExecutor(WorkerPool.STORE))
           .thenCompose(_ -> evaluateCommand(command));
     }
+    if (command instanceof ShardCommand.BeginRollover) {
+      // The new generation could reject a write whose fields are already in the mappings.
+      return callOnLoop(
+          () ->
+              requireLeadership()
+                  .queue()
+                  .awaitFieldProposals()
+                  .thenCompose(_ -> callIfOpen(() -> appendCommand(command))));
+    }
     // A deposed leader may lack the consumer or the events that a valid acknowledgement names.
     return evaluateCommand(command)
         .exceptionallyCompose(
@@ -245,25 +254,20 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   }
 
   private CompletableFuture<Void> evaluateCommand(ShardCommand command) {
-    return callOnLoop(
-        () -> {
-          Leadership leadership = requireLeadership();
-          if (!leadership.log().canAppend()) {
-            throw new ShardUnavailableException(
-                "shard [" + getShardId() + "] is splitting or changing its leader", false);
-          }
-          // The new generation could reject a write whose fields are already in the mappings.
-          if (command instanceof ShardCommand.BeginRollover
-              && leadership.queue().hasFieldProposals()) {
-            throw new ShardUnavailableException(
-                "shard [" + getShardId() + "] has writes that wait for new fields", false);
-          }
-          ShardState pending = leadership.log().getPendingState();
-          return leadership
-              .log()
-              .append(CommandEvaluator.evaluate(command, pending, group))
-              .thenAccept(_ -> {});
-        });
+    return callOnLoop(() -> appendCommand(command));
+  }
+
+  private CompletableFuture<Void> appendCommand(ShardCommand command) {
+    Leadership leadership = requireLeadership();
+    if (!leadership.log().canAppend()) {
+      throw new ShardUnavailableException(
+          "shard [" + getShardId() + "] is splitting or changing its leader", false);
+    }
+    ShardState pending = leadership.log().getPendingState();
+    return leadership
+        .log()
+        .append(CommandEvaluator.evaluate(command, pending, group))
+        .thenAccept(_ -> {});
   }
 
   private Leadership requireLeadership() {

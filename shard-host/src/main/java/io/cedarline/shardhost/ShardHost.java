@@ -29,7 +29,6 @@ import io.cedarline.shard.ShardView;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.state.StateStore;
 import io.cedarline.shardhost.housekeeping.ClusterClock;
-import io.cedarline.shardhost.housekeeping.ConfirmedClock;
 import io.cedarline.shardhost.housekeeping.MajorityClock;
 import io.cedarline.shardhost.housekeeping.SnapshotThrottle;
 import io.cedarline.shardhost.repair.RepairProtocol;
@@ -40,12 +39,14 @@ import io.cedarline.storage.document.DocumentStores;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +72,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
       SearchIndexStore searchIndexStore,
       MappingRegistry mappingRegistry,
       ClusterClock clusterClock,
-      ConfirmedClock confirmedClock,
+      Supplier<OptionalLong> confirmedTime,
       ShardOptions options,
       long maxRequestBytes) {
     this.disk = disk;
@@ -88,7 +89,7 @@ public final class ShardHost implements LocalShards, StateMachineFactory {
             new ShardBudget("gets", maxRequestBytes),
             new ShardBudget("analysis checks", maxRequestBytes),
             new SnapshotThrottle(runtime.getClock().getNanoTime()),
-            new MajorityClock(runtime, transport, clusterClock, confirmedClock),
+            new MajorityClock(runtime, transport, clusterClock, confirmedTime),
             clusterClock,
             listeners);
     transport.register(

@@ -16,6 +16,7 @@ import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.DocumentRead;
+import io.cedarline.shard.MappingRegistry;
 import io.cedarline.shard.ShardOptions;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.ShardView;
@@ -28,7 +29,6 @@ import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shardhost.housekeeping.ClusterClock;
-import io.cedarline.shardhost.housekeeping.ConfirmedClock;
 import io.cedarline.storage.document.DocumentStore;
 import io.cedarline.storage.document.DocumentStores;
 import io.cedarline.storage.document.InMemoryDocumentStore;
@@ -41,12 +41,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** One index on three simulated nodes, with production shards and a stand-in for the metadata. */
@@ -111,16 +113,29 @@ final class ShardCluster {
                   context.disk(),
                   store,
                   searchStoreSelector.apply(node, searchStore),
-                  (proposed, _) -> compareAndSet(proposed),
+                  new LocalRegistry(),
                   clock,
-                  new ConfirmedClock(
-                      clock, context.disk(), Path.of("/confirmed-time"), Runnable::run),
+                  () -> OptionalLong.of(clock.getEpochMillis()),
                   OPTIONS,
                   64 << 20);
             });
     nodes.startAll();
     nodes.createGroup(ROOT, nodes.getNodes());
     execute(ROOT, new ShardCommand.UpdateDefinition(define(1, settings, MAPPINGS)));
+  }
+
+  /** Has no definitions beyond those that the tests log in the shards. */
+  private final class LocalRegistry implements MappingRegistry {
+    @Override
+    public Optional<List<IndexDefinition>> findCurrentDefinitions(UUID indexUuid) {
+      return Optional.of(List.of());
+    }
+
+    @Override
+    public CompletableFuture<IndexDefinition> compareAndSet(
+        IndexDefinition proposed, UnaryOperator<List<IndexDefinition>> extender) {
+      return ShardCluster.this.compareAndSet(proposed);
+    }
   }
 
   private List<NodeId> listNodeIds() {

@@ -2,12 +2,22 @@ package io.cedarline.shard;
 
 import io.cedarline.common.index.IndexDefinition;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
-/** Lets shard leaders agree on the types of new dynamic fields. Thread-safe. */
-@FunctionalInterface
+/**
+ * Gives shard leaders the cluster's definitions of an index, and lets them agree on the types of
+ * new dynamic fields. Thread-safe.
+ */
 public interface MappingRegistry {
+  /**
+   * Returns the definitions of the index's generations, with every change that was acknowledged
+   * before this call. Empty if this node may have missed a change, or the index is deleted.
+   */
+  Optional<List<IndexDefinition>> findCurrentDefinitions(UUID indexUuid);
+
   /**
    * Stores {@code proposed} if the definition of the same index and generation (active, or pending
    * in a rollover) is at the preceding version. Completes with the definition of that generation

@@ -6,6 +6,7 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.NodeMetadata;
+import io.cedarline.metadata.state.NodeRole;
 import io.cedarline.shardhost.housekeeping.ConfirmedClock;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,17 +27,19 @@ public record LocalProblems(
     if (!tunneledNodes.isEmpty()) {
       problems.add("reaches nodes " + tunneledNodes + " only through another node");
     }
+    NodeMetadata node = state.nodes().get(ports.transport().getLocalNode());
     Duration jump = confirmedClock.measureUnconfirmedJump();
     if (jump.isPositive()
+        && node != null
+        && node.hasRole(NodeRole.DATA)
         && state.indices().values().stream()
             .anyMatch(index -> index.parseSettings().findEnabledExpiryField().isPresent())) {
       problems.add(
           ("delays expiry by %d s, because its clock jumped or it was stopped for that long; if the"
-                  + " time is %s, send [POST /_cluster/confirm_clock], and otherwise correct the"
-                  + " clock")
+               + " time is %s, send [POST /_cluster/confirm_clock] to it, and otherwise correct the"
+               + " clock")
               .formatted(jump.toSeconds(), Instant.ofEpochMilli(clusterClock.getEpochMillis())));
     }
-    NodeMetadata node = state.nodes().get(ports.transport().getLocalNode());
     if (node != null && node.slowReason() != null) {
       problems.add("is slow, and hands over its leaderships: " + node.slowReason());
     }

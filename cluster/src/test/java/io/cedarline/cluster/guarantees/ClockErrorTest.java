@@ -292,7 +292,7 @@ class ClockErrorTest {
     assertThat(getDocument("tomorrow")).isNotNull();
     assertThat(listHealthProblems()).anyMatch(problem -> problem.contains("confirm_clock"));
 
-    cluster.await(cluster.getProcess(0).getConfirmedClock().confirmWallClock());
+    cluster.await(cluster.getProcess(0).getClockJumps().confirmClocks());
     restartFirstNodeAhead();
     assertThat(getDocument("tomorrow")).isNull();
     assertThat(listHealthProblems()).noneMatch(problem -> problem.contains("confirm_clock"));
@@ -347,9 +347,26 @@ class ClockErrorTest {
     assertThat(getDocument("tomorrow")).isNotNull();
     assertThat(listHealthProblems()).anyMatch(problem -> problem.contains("confirm_clock"));
 
-    cluster.await(cluster.getProcess(0).getConfirmedClock().confirmWallClock());
+    cluster.await(cluster.getProcess(0).getClockJumps().confirmClocks());
     cluster.runFor(SETTLE_DURATION);
     assertThat(getDocument("tomorrow")).isNull();
+  }
+
+  @Test
+  void lastNodeRemembersTheDisputeAcrossARestartBeforeItsPeerCountsAsStopped() {
+    cluster = SimulatedCluster.start(1, 2);
+    createIndex("'number_of_replicas': 0, 'expiry': {'field': 'due', 'interval': '1s'}");
+    fixture.write(
+        "tomorrow", "k", "{'due': %d}".formatted(getEpochMillis() + Duration.ofDays(1).toMillis()));
+    restartFirstNodeAhead();
+
+    removeSecondNode();
+    cluster.getNode(0).kill();
+    cluster.getNode(0).start();
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(getDocument("tomorrow")).isNotNull();
+    assertThat(listHealthProblems()).anyMatch(problem -> problem.contains("confirm_clock"));
   }
 
   @Test

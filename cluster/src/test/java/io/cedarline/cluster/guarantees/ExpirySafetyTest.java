@@ -159,6 +159,40 @@ class ExpirySafetyTest {
             coordinator.getMetadata().getState().indices().get(INDEX).definition().version());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgedRolloverHoldsBeforeTheShardHasLoggedIt(boolean isLeaderCutOff) {
+    createIndex(2);
+    NodeId controller = cluster.awaitLeader(ShardId.METADATA).getId();
+    fixture.reshard(8);
+    cluster.runFor(Duration.ofSeconds(30));
+    shard =
+        fixture.getShards().stream()
+            .filter(each -> !cluster.awaitLeader(each).getId().equals(controller))
+            .findFirst()
+            .orElseThrow();
+    NodeId leader = cluster.awaitLeader(shard).getId();
+    long dueMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis() + 10_000;
+    fixture.saveDocuments("d", 40, "{'listed': %d}".formatted(dueMillis - 3_600_000));
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet ->
+                packet.target().equals(leader)
+                    && (packet.rpcName().equals("shard.execute")
+                        || (isLeaderCutOff && packet.rpcName().startsWith("metadata."))));
+    cluster.await(
+        cluster
+            .awaitLeader(ShardId.METADATA)
+            .getProcess()
+            .getTasks()
+            .startRollover(
+                INDEX, parseJson("{\"settings\": {\"expiry.after\": \"365d\"}}"), TIMEOUT));
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(countExpiries()).isZero();
+  }
+
   private ShardStatus getShardStatus() {
     return cluster
         .awaitLeader(shard)

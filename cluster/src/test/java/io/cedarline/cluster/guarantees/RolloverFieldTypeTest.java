@@ -141,6 +141,26 @@ class RolloverFieldTypeTest {
     assertThat(getProperties(cluster).path("weight").path("type").asText()).isEqualTo("float");
   }
 
+  @Test
+  void overlappingWritesWithNewFieldsDoNotPostponeTheStartOfARollover() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    GuaranteeFixture fixture =
+        new GuaranteeFixture(cluster, "{'settings': {'number_of_shards': 1}}");
+    List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      writes.add(startWrite(fixture, "d" + i, "{'f%d': 1}".formatted(i)));
+      cluster.runFor(Duration.ofMillis(3));
+      if (i == 20) {
+        fixture.getProcess().getTasks().startRollover(INDEX, parseJson("{}"), TIMEOUT);
+      }
+    }
+
+    ShardReplica replica =
+        fixture.getProcess().getLocalShards().findReplica(fixture.findShard("a")).orElseThrow();
+    assertThat(replica.getStatus().rollover()).isNotNull();
+    assertThat(writes).map(cluster::await).map(TestDocuments::getStatus).containsOnly(200);
+  }
+
   /** The writes start 2 ms apart, so some wait for their fields when the shard is to begin. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})

@@ -58,6 +58,13 @@ public final class MetadataMappingRegistry implements MappingRegistry {
   }
 
   @Override
+  public Optional<List<IndexDefinition>> findCurrentDefinitions(UUID indexUuid) {
+    return metadata.isStateCurrent()
+        ? metadata.getState().findIndex(indexUuid).map(IndexMetadata::getDefinitions)
+        : Optional.empty();
+  }
+
+  @Override
   public CompletableFuture<IndexDefinition> compareAndSet(
       IndexDefinition proposed, UnaryOperator<List<IndexDefinition>> extender) {
     GenerationId id = new GenerationId(proposed.uuid(), proposed.generation());

@@ -84,7 +84,7 @@ final class Routes {
     new ConsoleRoutes(node.getFeed().getRecentEvents()).register(router);
     new MetricsRoutes(node).register(router);
     new FeatureLevelRoutes(node.getMetadata(), node.getPorts().transport()).register(router);
-    new ClockRoutes(node.getConfirmedClock()).register(router);
+    new ClockRoutes(node.getClockJumps()).register(router);
     new FenceRoutes(node.getMetadata()).register(router);
     new SecurityRoutes(
             node.getMetadata(),

@@ -6,15 +6,15 @@ import io.cedarline.common.security.Role;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
-import io.cedarline.shardhost.housekeeping.ConfirmedClock;
+import io.cedarline.shardhost.housekeeping.ClockJumpExchange;
 
-/** Lets an operator confirm the wall clock of a sole node. */
-public record ClockRoutes(ConfirmedClock clock) {
+/** Lets an operator confirm a jump of the nodes' wall clocks. */
+public record ClockRoutes(ClockJumpExchange clockJumps) {
   public void register(Router router) {
     router.add(
         Route.of(Role.ADMIN, POST)
             .at("/_cluster/confirm_clock")
             .handledBy(
-                _ -> clock.confirmWallClock().thenApply(_ -> RestResponse.ofAcknowledged())));
+                _ -> clockJumps.confirmClocks().thenApply(_ -> RestResponse.ofAcknowledged())));
   }
 }

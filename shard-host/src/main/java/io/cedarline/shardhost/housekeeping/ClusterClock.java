@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -46,7 +47,8 @@ public final class ClusterClock implements Clock {
   private final Supplier<List<NodeId>> clusterNodes;
   private volatile Origins origins;
   private volatile CompletableFuture<Void> stepComparison = CompletableFuture.completedFuture(null);
-  private volatile long maxUndisputedOrigin = Long.MAX_VALUE;
+  private volatile OptionalLong maxUndisputedOrigin = OptionalLong.empty();
+  private volatile boolean hasEverStepped;
   private @Nullable Comparison comparison;
   private boolean isConfirmed;
   private boolean isOverruled;
@@ -66,10 +68,15 @@ public final class ClusterClock implements Clock {
 
   /**
    * Returns the lowest origin of a peer in the last comparison that any answered, or {@link
-   * Long#MAX_VALUE} if a majority agreed in it.
+   * Long#MAX_VALUE} if a majority agreed in it. Empty until a peer has answered.
    */
-  long getMaxUndisputedOrigin() {
+  OptionalLong findMaxUndisputedOrigin() {
     return maxUndisputedOrigin;
+  }
+
+  /** Returns whether this process has seen a step of its wall clock. */
+  boolean hasEverStepped() {
+    return hasEverStepped;
   }
 
   @Override
@@ -131,6 +138,9 @@ public final class ClusterClock implements Clock {
     long wallOrigin = readWallOrigin();
     boolean hasStepped = !isWithinTolerance(wallOrigin, former.wallOrigin);
     isConfirmed &= !hasStepped;
+    if (hasStepped) {
+      hasEverStepped = true;
+    }
     if (!hasStepped && (isConfirmed || comparison != null)) {
       origins = new Origins(wallOrigin, former.correctedOrigin);
       return null;
@@ -146,7 +156,7 @@ public final class ClusterClock implements Clock {
     return comparison;
   }
 
-  private List<NodeId> selectPeers() {
+  List<NodeId> selectPeers() {
     return listNodes().stream()
         .filter(node -> !node.equals(transport.getLocalNode()))
         .limit(MAX_SAMPLE_COUNT - 1)
@@ -200,7 +210,7 @@ public final class ClusterClock implements Clock {
         selectOrigin(agreedOrigin == null ? breakTie() : agreedOrigin);
         if (!peerOrigins.isEmpty()) {
           maxUndisputedOrigin =
-              agreedOrigin == null ? Collections.min(peerOrigins) : Long.MAX_VALUE;
+              OptionalLong.of(agreedOrigin == null ? Collections.min(peerOrigins) : Long.MAX_VALUE);
         }
         comparison = null;
         return true;

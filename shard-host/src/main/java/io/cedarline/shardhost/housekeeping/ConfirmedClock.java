@@ -13,9 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The time by which a sole node expires documents. No second clock can verify a forward jump of its
- * wall clock, whether while it runs or across a restart, so a jump counts only once an operator
- * confirms it. Thread-safe; {@code this} guards the state, and {@code file} the writes.
+ * The latest time by which this node expires documents. No other clock can verify a forward jump of
+ * the {@link ClusterClock}, so a jump counts only once it is confirmed. A sole node also takes a
+ * long stop for a jump. Thread-safe; {@code this} guards the state, and {@code jumpFile} the
+ * writes.
  */
 public final class ConfirmedClock {
   private static final Logger LOG = LoggerFactory.getLogger(ConfirmedClock.class);
@@ -27,30 +28,59 @@ public final class ConfirmedClock {
   private static final Duration STORE_INTERVAL = Duration.ofMinutes(1);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
-  private final ClusterClock clock;
-  private final AtomicFile<Long> file;
-  private final Executor executor;
-
-  /** The confirmed epoch milliseconds at monotonic time 0. */
-  private long confirmedOrigin;
-
-  private long storedMillis;
-
-  /** Reads {@code path}, and writes nothing. Without that file, the wall clock is confirmed. */
-  public ConfirmedClock(ClusterClock clock, Disk disk, Path path, Executor executor) {
-    this.clock = clock;
-    this.executor = executor;
-    file = new AtomicFile<>(disk, path, FORMAT_VERSION, Codec.ofJson(Long.class));
-    confirmedOrigin = readOrigin();
-    if (file.exists()) {
-      long storedOrigin = readStoredMillis() - clock.getMonotonicMillis();
-      if (confirmedOrigin - storedOrigin > RESTART_TOLERANCE.toMillis()) {
-        confirmedOrigin = storedOrigin;
-      }
+  /** The clock's epoch milliseconds at monotonic time 0, with and without unconfirmed jumps. */
+  record Reading(long origin, long confirmedOrigin) {
+    boolean hasJump() {
+      return origin > confirmedOrigin;
     }
   }
 
-  private long readStoredMillis() {
+  private final ClusterClock clock;
+  private final Path directory;
+  private final Executor executor;
+
+  /** The time that counts if this node starts alone, or its peers leave before any answers. */
+  private final AtomicFile<Long> soleFile;
+
+  /** The confirmed time. The file exists only while a jump is unconfirmed. */
+  private final AtomicFile<Long> jumpFile;
+
+  private Reading reading;
+
+  /** Limits the confirmed origin once this is the only node. */
+  private long soleOrigin;
+
+  // The loop of storePeriodically owns these two.
+  private long storedMillis;
+  private boolean isJumpStored;
+
+  /** Reads its files in {@code directory}, and writes nothing. */
+  public ConfirmedClock(ClusterClock clock, Disk disk, Path directory, Executor executor) {
+    this.clock = clock;
+    this.directory = directory;
+    this.executor = executor;
+    soleFile = createFile(disk, directory.resolve("confirmed-time"));
+    jumpFile = createFile(disk, directory.resolve("time-before-jump"));
+    long origin = readOrigin();
+    reading = new Reading(origin, Math.min(origin, readStoredLimit(jumpFile, origin)));
+    soleOrigin = readStoredLimit(soleFile, origin);
+    isJumpStored = jumpFile.exists();
+  }
+
+  private static AtomicFile<Long> createFile(Disk disk, Path path) {
+    return new AtomicFile<>(disk, path, FORMAT_VERSION, Codec.ofJson(Long.class));
+  }
+
+  /** Returns the stored origin if it is too far behind {@code origin}, and otherwise no limit. */
+  private long readStoredLimit(AtomicFile<Long> file, long origin) {
+    if (!file.exists()) {
+      return Long.MAX_VALUE;
+    }
+    long storedOrigin = readStoredMillis(file) - clock.getMonotonicMillis();
+    return origin - storedOrigin > RESTART_TOLERANCE.toMillis() ? storedOrigin : Long.MAX_VALUE;
+  }
+
+  private static long readStoredMillis(AtomicFile<Long> file) {
     try {
       return file.read();
     } catch (CorruptDataException e) {
@@ -70,60 +100,90 @@ public final class ConfirmedClock {
     }
   }
 
-  /** Returns by how much the wall clock is ahead of the confirmed time, or zero. */
+  /** Reads the clock within the lock, because a stale origin would look like a backward step. */
+  synchronized Reading readClock() {
+    long origin = readOrigin();
+    int nodeCount = clock.listNodes().size();
+    // Without a step of its own clock, the node has only adopted the time of the majority.
+    boolean acceptsChange = nodeCount == 0 || (!reading.hasJump() && !clock.hasEverStepped());
+    long confirmedOrigin = acceptsChange ? origin : reading.confirmedOrigin;
+    if (nodeCount == 1) {
+      confirmedOrigin = Math.min(confirmedOrigin, soleOrigin);
+      soleOrigin = Long.MAX_VALUE;
+    } else {
+      soleOrigin = clock.findMaxUndisputedOrigin().orElse(soleOrigin);
+    }
+    boolean isJump = origin - confirmedOrigin > ClusterClock.TOLERANCE_MILLIS;
+    reading = new Reading(origin, isJump ? confirmedOrigin : origin);
+    return reading;
+  }
+
+  /** Returns by how much the clock is ahead of the confirmed time, or zero. */
   public Duration measureUnconfirmedJump() {
-    long origin = readOrigin();
-    synchronized (this) {
-      if (clock.listNodes().size() > 1) {
-        // The cluster can shrink to this node.
-        confirmedOrigin = Math.min(origin, clock.getMaxUndisputedOrigin());
-        return Duration.ZERO;
-      }
-      if (origin - confirmedOrigin <= ClusterClock.TOLERANCE_MILLIS) {
-        confirmedOrigin = origin;
-      }
-      return Duration.ofMillis(origin - confirmedOrigin);
-    }
+    Reading current = readClock();
+    return Duration.ofMillis(current.origin - current.confirmedOrigin);
   }
 
-  /** Returns the wall-clock time without its unconfirmed jumps. */
-  long getEpochMillis() {
-    measureUnconfirmedJump();
-    synchronized (this) {
-      return confirmedOrigin + clock.getMonotonicMillis();
-    }
+  /** Returns the time without its unconfirmed jumps. */
+  public long getEpochMillis() {
+    return readClock().confirmedOrigin + clock.getMonotonicMillis();
   }
 
-  /** Accepts the present wall-clock time, and completes once that is durable. */
-  public CompletableFuture<Void> confirmWallClock() {
-    long origin = readOrigin();
+  /** Treats the time beyond {@code maxOrigin} as a jump, which another node has seen. */
+  synchronized void adoptJump(long maxOrigin) {
+    Reading current = readClock();
+    reading = new Reading(current.origin, Math.min(current.confirmedOrigin, maxOrigin));
+  }
+
+  /** Accepts the time of {@code confirmed}, and completes once that is durable. */
+  CompletableFuture<Void> confirmReading(Reading confirmed) {
     synchronized (this) {
-      confirmedOrigin = origin;
+      reading = new Reading(confirmed.origin, confirmed.origin);
     }
     return storeTime();
   }
 
   /** Call once; it reschedules itself. */
   public void storePeriodically(EventLoop loop) {
+    boolean hasJump = readClock().hasJump();
     long epochMillis = getEpochMillis();
-    if (clock.listNodes().size() == 1
-        && Math.abs(epochMillis - storedMillis) >= STORE_INTERVAL.toMillis()) {
+    boolean isDue =
+        (hasJump || needsSoleFile())
+            && Math.abs(epochMillis - storedMillis) >= STORE_INTERVAL.toMillis();
+    if (isDue || hasJump != isJumpStored) {
       storedMillis = epochMillis;
+      isJumpStored = hasJump;
       storeTime()
           .exceptionally(
               failure -> {
-                LOG.warn("cannot write [{}]: {}", file.path(), failure.getMessage());
+                LOG.warn("cannot store the time in [{}]: {}", directory, failure.getMessage());
                 return null;
               });
     }
     loop.schedule(CHECK_INTERVAL, () -> storePeriodically(loop));
   }
 
+  private synchronized boolean needsSoleFile() {
+    return clock.listNodes().size() == 1 || soleOrigin < reading.confirmedOrigin;
+  }
+
+  private synchronized long getSoleMillis() {
+    return Math.min(readClock().confirmedOrigin, soleOrigin) + clock.getMonotonicMillis();
+  }
+
   private CompletableFuture<Void> storeTime() {
     return CompletableFuture.runAsync(
         () -> {
-          synchronized (file) {
-            file.write(getEpochMillis());
+          synchronized (jumpFile) {
+            if (readClock().hasJump()) {
+              jumpFile.write(getEpochMillis());
+            } else if (jumpFile.exists()) {
+              jumpFile.disk().delete(jumpFile.path());
+              jumpFile.disk().syncDirectory(directory);
+            }
+            if (needsSoleFile()) {
+              soleFile.write(getSoleMillis());
+            }
           }
         },
         executor);

@@ -52,13 +52,7 @@ public final class CopyLogger implements Job {
     }
     List<HousekeepingMutation> copies =
         page.items().stream().map(item -> createCopy(job.origin(), item.documentId())).toList();
-    List<LogRecord> records =
-        HousekeepingEvaluator.evaluate(
-            leadership.log(),
-            copies.iterator(),
-            copies.size(),
-            Long.MAX_VALUE,
-            leadership.context().getEpochMillis());
+    List<LogRecord> records = HousekeepingEvaluator.evaluateCopies(leadership.log(), copies);
     records.add(new LogRecord.CopyProgress(job.id(), page.nextHash()));
     return records;
   }

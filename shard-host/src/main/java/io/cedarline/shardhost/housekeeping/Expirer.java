@@ -1,7 +1,9 @@
 package io.cedarline.shardhost.housekeeping;
 
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.searchreplica.ReplicaViews;
+import io.cedarline.shard.MappingRegistry;
 import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.mutation.HousekeepingMutation.Expire;
@@ -19,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Deletes expired documents. A scanner only nominates candidates; each is checked again in the
- * evaluation step, so a renewal that was logged first wins.
+ * evaluation step, so a renewal that was logged first wins. That step also checks the definitions
+ * of the cluster state, so a change of expiry holds before the shard has logged it.
  */
 public final class Expirer implements Job {
   private static final int DOCUMENTS_PER_STEP = 50;
@@ -33,6 +36,7 @@ public final class Expirer implements Job {
   private final Leadership leadership;
   private final ReplicaContext context;
   private final MajorityClock clock;
+  private final MappingRegistry registry;
   private final ExpiryScanner scanner;
   private Iterator<Expire> candidates = Collections.emptyIterator();
   private int keptCount;
@@ -43,7 +47,9 @@ public final class Expirer implements Job {
 
   private boolean scanDue = true;
 
-  private Expirer(Leadership leadership, MajorityClock clock, ExpiryScanner scanner) {
+  private Expirer(
+      Leadership leadership, MajorityClock clock, MappingRegistry registry, ExpiryScanner scanner) {
+    this.registry = registry;
     this.leadership = leadership;
     this.context = leadership.context();
     this.clock = clock;
@@ -51,15 +57,20 @@ public final class Expirer implements Job {
   }
 
   /** Starts one job for each scanner, until the end of {@code leadership}. */
-  public static void startAll(Leadership leadership, ReplicaViews views, MajorityClock clock) {
+  public static void startAll(
+      Leadership leadership, ReplicaViews views, MajorityClock clock, MappingRegistry registry) {
     TaskScope scope = leadership.scope();
-    scope.start(new Expirer(leadership, clock, new IndexExpiryScanner(scope, views)));
+    scope.start(new Expirer(leadership, clock, registry, new IndexExpiryScanner(scope, views)));
     scope.start(
-        new Expirer(leadership, clock, new StoreExpiryScanner(leadership.context(), scope)));
+        new Expirer(
+            leadership, clock, registry, new StoreExpiryScanner(leadership.context(), scope)));
   }
 
   @Override
   public CompletableFuture<Duration> runStep() {
+    if (!clock.isReady() || findClusterDefinitions().isEmpty()) {
+      return Job.skipStep();
+    }
     if (candidates.hasNext()) {
       return leadership
           .queue()
@@ -103,11 +114,24 @@ public final class Expirer implements Job {
             });
   }
 
+  private Optional<List<IndexDefinition>> findClusterDefinitions() {
+    return registry.findCurrentDefinitions(context.getShardId().indexUuid());
+  }
+
   private List<LogRecord> evaluateCandidates() {
+    Optional<List<IndexDefinition>> definitions = findClusterDefinitions();
+    if (definitions.isEmpty()) {
+      return List.of();
+    }
     long nowMillis = Math.min(lastScanMillis, context.getEpochMillis());
     List<LogRecord> records =
-        HousekeepingEvaluator.evaluate(
-            leadership.log(), candidates, DOCUMENTS_PER_STEP, BYTES_PER_STEP, nowMillis);
+        HousekeepingEvaluator.evaluateExpiries(
+            leadership.log(),
+            candidates,
+            DOCUMENTS_PER_STEP,
+            BYTES_PER_STEP,
+            definitions.get(),
+            nowMillis);
     keptCount -= (int) records.stream().filter(LogRecord.DocumentEvent.class::isInstance).count();
     return records;
   }

@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,31 +44,38 @@ public final class MajorityClock {
   private final NodeRuntime runtime;
   private final Transport transport;
   private final ClusterClock clusterClock;
-  private final ConfirmedClock confirmedClock;
+  private final Supplier<OptionalLong> confirmedTime;
 
+  /** {@code confirmedTime} is {@link ClockJumpExchange#findConfirmedMillis}. */
   public MajorityClock(
       NodeRuntime runtime,
       Transport transport,
       ClusterClock clusterClock,
-      ConfirmedClock confirmedClock) {
+      Supplier<OptionalLong> confirmedTime) {
     this.runtime = runtime;
     this.transport = transport;
     this.clusterClock = clusterClock;
-    this.confirmedClock = confirmedClock;
+    this.confirmedTime = confirmedTime;
     transport.register(
         READ_CLOCK,
         (_, _) -> CompletableFuture.completedFuture(runtime.getClock().getEpochMillis()));
   }
 
+  /** Returns whether this node knows its confirmed time, which it does soon after its start. */
+  boolean isReady() {
+    return confirmedTime.get().isPresent();
+  }
+
   /**
    * Samples the voters of {@code membership}, or other nodes if it has only one. The result is at
-   * most the local time. On a sole node, it is the confirmed time.
+   * most the local time without its unconfirmed jumps. Call it only if {@link #isReady}.
    */
   CompletableFuture<Long> readEpochMillis(Membership membership) {
-    long localMillis = runtime.getClock().getEpochMillis();
+    long localMillis =
+        Math.min(runtime.getClock().getEpochMillis(), confirmedTime.get().orElseThrow());
     List<NodeId> nodes = selectNodes(membership);
     if (nodes.size() == 1) {
-      return CompletableFuture.completedFuture(confirmedClock.getEpochMillis());
+      return CompletableFuture.completedFuture(localMillis);
     }
     Samples samples = new Samples(nodes, localMillis);
     for (NodeId node : nodes) {

@@ -177,13 +177,7 @@ public final class SnapshotLogger implements Job {
     if (pending.isEmpty() || !pending.get().snapshot().equals(consumer.snapshot())) {
       return List.of();
     }
-    List<LogRecord> records =
-        HousekeepingEvaluator.evaluate(
-            leadership.log(),
-            step.copies.iterator(),
-            step.copies.size(),
-            Long.MAX_VALUE,
-            context.getEpochMillis());
+    List<LogRecord> records = HousekeepingEvaluator.evaluateCopies(leadership.log(), step.copies);
     Objects.requireNonNull(windowsByConsumer.get(uuid))
         .addStep(leadership.log().getPendingState().nextSequence(), records);
     records.add(new LogRecord.SnapshotProgress(uuid, step.nextHash));

@@ -18,24 +18,55 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Evaluates housekeeping against the latest documents, so a client write that came first wins. */
 public final class HousekeepingEvaluator {
   private HousekeepingEvaluator() {}
 
+  /** Returns the events of {@code copies}, which name distinct documents. */
+  public static List<LogRecord> evaluateCopies(
+      LeaderLog log, List<? extends HousekeepingMutation> copies) {
+    return evaluate(log, copies.iterator(), copies.size(), Long.MAX_VALUE, _ -> false);
+  }
+
   /**
-   * Takes from {@code mutations}, which name distinct documents, until it has taken {@code
-   * maxCount} or read {@code maxByteCount} bytes of documents, and returns their events.
+   * Takes from {@code candidates}, which name distinct documents, until it has taken {@code
+   * maxCount} or read {@code maxByteCount} bytes of documents. Returns the deletions of those that
+   * have expired under the shard's definitions, and under {@code clusterDefinitions}, which the
+   * shard may not have logged yet.
    */
-  public static List<LogRecord> evaluate(
+  public static List<LogRecord> evaluateExpiries(
+      LeaderLog log,
+      Iterator<HousekeepingMutation.Expire> candidates,
+      int maxCount,
+      long maxByteCount,
+      List<IndexDefinition> clusterDefinitions,
+      long nowMillis) {
+    List<IndexDefinition> enforced = log.getPendingState().generations().getEnforcedDefinitions();
+    List<IndexSchema> schemas =
+        Stream.concat(enforced.stream(), clusterDefinitions.stream())
+            .distinct()
+            .map(IndexSchema::of)
+            .toList();
+    return evaluate(
+        log,
+        candidates,
+        maxCount,
+        maxByteCount,
+        document ->
+            !enforced.isEmpty()
+                && schemas.stream().allMatch(schema -> isExpired(schema, document, nowMillis)));
+  }
+
+  private static List<LogRecord> evaluate(
       LeaderLog log,
       Iterator<? extends HousekeepingMutation> mutations,
       int maxCount,
       long maxByteCount,
-      long nowMillis) {
+      Predicate<Document> isExpired) {
     UUID indexUuid = log.getPendingState().shardId().indexUuid();
-    List<IndexDefinition> definitions =
-        log.getPendingState().generations().getEnforcedDefinitions();
     FeedHistory history = log.getPendingState().history();
     List<LogRecord> records = new ArrayList<>();
     long byteCount = 0;
@@ -48,10 +79,7 @@ public final class HousekeepingEvaluator {
       byteCount += document.source().length;
       switch (mutation) {
         case HousekeepingMutation.Expire _ -> {
-          // The settings of a new generation are visible before the shard finishes its rollover.
-          if (!definitions.isEmpty()
-              && definitions.stream()
-                  .allMatch(each -> isExpired(IndexSchema.of(each), document, nowMillis))) {
+          if (isExpired.test(document)) {
             history.findCopyBeforeChange(key, document).ifPresent(records::add);
             records.add(
                 DocumentEvent.ofDelete(

@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -79,12 +78,12 @@ public final class WriteQueue {
   /** Requests that have proposed new dynamic fields. They do not delay the others. */
   private final Set<ClientItem> proposingFields = new LinkedHashSet<>();
 
-  /** Requests with new fields that wait until a proposal ends. */
+  /**
+   * Requests with new fields that wait until a proposal ends, or {@link #proposals} admits them.
+   */
   private final List<ClientItem> awaitingFields = new ArrayList<>();
 
-  /** The proposals of new fields whose requests are not answered yet. */
-  private final AtomicInteger openProposalCount = new AtomicInteger();
-
+  private final FieldProposals proposals = new FieldProposals();
   private final OvertakenRequests overtaken = new OvertakenRequests();
 
   private long proposedByteCount;
@@ -147,9 +146,12 @@ public final class WriteQueue {
     return applied;
   }
 
-  /** Returns whether the mappings may have gained fields for a write that is not answered yet. */
-  public boolean hasFieldProposals() {
-    return openProposalCount.get() > 0;
+  /**
+   * Completes on the event loop, once every write for which the mappings may have gained fields is
+   * answered. Other writes with new fields wait until then.
+   */
+  public CompletableFuture<Void> awaitFieldProposals() {
+    return proposals.awaitAnswers();
   }
 
   private void scheduleDrain() {
@@ -348,15 +350,22 @@ public final class WriteQueue {
   }
 
   private void awaitFields(ClientItem item, IndexDefinition extended, ClientEntryBuilder builder) {
-    if (proposedByteCount >= MAX_PROPOSED_BYTES) {
+    if (proposedByteCount >= MAX_PROPOSED_BYTES || !proposals.admits(item.request)) {
       awaitingFields.add(item);
       return;
     }
     long byteCount = builder.getByteCount();
     proposedByteCount += byteCount;
     proposingFields.add(item);
-    openProposalCount.incrementAndGet();
-    item.request.getResult().whenComplete((_, _) -> openProposalCount.decrementAndGet());
+    proposals.addRequest(item.request);
+    scope
+        .resume(item.request.getResult())
+        .whenComplete(
+            (_, _) -> {
+              if (proposals.removeAnswered(item.request)) {
+                requeueAwaitingFields();
+              }
+            });
     extendDefinition(extended, builder.createExtender())
         .whenComplete(
             (_, failure) -> {
@@ -368,19 +377,24 @@ public final class WriteQueue {
               boolean isEnforced =
                   log.getPendingState().generations().getEnforcedDefinitions().stream()
                       .anyMatch(enforced -> enforced.generation() == extended.generation());
-              for (ClientItem waiting : awaitingFields) {
-                if (failure != null && isEnforced) {
-                  waiting.request.refuseNewFields(
-                      new WriteOutcome.Refused(
-                          ErrorType.NO_QUORUM,
-                          "failed to add the document's new fields to the mappings: "
-                              + Futures.unwrap(failure).getMessage()));
-                }
-                items.add(new ClientItem(waiting.request, context.getNanoTime()));
+              if (failure != null && isEnforced) {
+                WriteOutcome.Refused refusal =
+                    new WriteOutcome.Refused(
+                        ErrorType.NO_QUORUM,
+                        "failed to add the document's new fields to the mappings: "
+                            + Futures.unwrap(failure).getMessage());
+                awaitingFields.forEach(waiting -> waiting.request.refuseNewFields(refusal));
               }
-              awaitingFields.clear();
-              scheduleDrain();
+              requeueAwaitingFields();
             });
+  }
+
+  private void requeueAwaitingFields() {
+    for (ClientItem waiting : awaitingFields) {
+      items.add(new ClientItem(waiting.request, context.getNanoTime()));
+    }
+    awaitingFields.clear();
+    scheduleDrain();
   }
 
   /**
@@ -410,6 +424,7 @@ public final class WriteQueue {
 
   /** Fails the waiting requests, with {@code cause} if none of their items was appended. */
   public void stop(RuntimeException cause) {
+    proposals.stop(cause);
     prependRequests(overtaken.removeAll());
     items.addAll(proposingFields);
     proposingFields.clear();

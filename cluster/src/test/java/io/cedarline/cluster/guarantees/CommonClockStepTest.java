@@ -1,0 +1,134 @@
+package io.cedarline.cluster.guarantees;
+
+import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.health.HealthStatus;
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.cluster.simulation.TestDocuments;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A forward step of all clocks expires nothing early, and an ordinary restart needs no operator.
+ */
+class CommonClockStepTest {
+  private static final Duration STEP = Duration.ofDays(2);
+  private static final int DOCUMENT_COUNT = 12;
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+  private final GuaranteeFixture fixture =
+      new GuaranteeFixture(
+          cluster,
+          """
+          {'settings': {'number_of_shards': 3, 'expiry': {'field': 'due', 'interval': '1s'}},
+           'mappings': {'properties': {'due': {'type': 'date'}}}}
+          """);
+
+  private void saveDocuments(String prefix, Duration timeToExpiry) {
+    long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
+    fixture.saveDocuments(
+        prefix, DOCUMENT_COUNT, "{'due': %d}".formatted(nowMillis + timeToExpiry.toMillis()));
+  }
+
+  private long countDocumentsLater(String prefix) {
+    cluster.runFor(Duration.ofSeconds(40));
+    return IntStream.range(0, DOCUMENT_COUNT)
+        .mapToObj(
+            i -> cluster.await(TestDocuments.getDocument(fixture.getProcess(), INDEX, prefix + i)))
+        .peek(result -> assertThat(result.failure()).isNull())
+        .filter(result -> result.document() != null)
+        .count();
+  }
+
+  private static void stepClocks(List<SimulatedNode> nodes, Duration step) {
+    nodes.forEach(node -> node.getRuntime().shiftWallClock(step));
+  }
+
+  private void restartAhead(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::kill);
+    startAhead(nodes);
+  }
+
+  private void startAhead(List<SimulatedNode> nodes) {
+    for (SimulatedNode node : nodes) {
+      node.setWallClockOffset(STEP);
+      node.start();
+    }
+    cluster.awaitAllNodes();
+  }
+
+  private List<String> listProblems() {
+    return cluster.await(fixture.getProcess().getHealth().getHealth(INDEX)).listProblems();
+  }
+
+  private void confirmClocks() {
+    cluster.await(cluster.getProcess(0).getClockJumps().confirmClocks());
+  }
+
+  @Test
+  void stepDelaysExpiryAcrossRestartsUntilOneNodeGetsTheConfirmation() {
+    saveDocuments("soon", Duration.ofSeconds(20));
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    stepClocks(cluster.getNodes(), STEP);
+
+    assertThat(countDocumentsLater("soon")).isZero();
+    assertThat(countDocumentsLater("tomorrow")).isEqualTo(DOCUMENT_COUNT);
+    restartAhead(cluster.getNodes());
+    assertThat(countDocumentsLater("tomorrow")).isEqualTo(DOCUMENT_COUNT);
+    assertThat(listProblems()).anyMatch(problem -> problem.contains("confirm_clock"));
+
+    confirmClocks();
+    restartAhead(cluster.getNodes());
+    assertThat(countDocumentsLater("tomorrow")).isZero();
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void correctedStepNeedsNoConfirmation() {
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    stepClocks(cluster.getNodes(), STEP);
+    cluster.runFor(Duration.ofSeconds(20));
+    stepClocks(cluster.getNodes(), STEP.negated());
+
+    assertThat(countDocumentsLater("tomorrow")).isEqualTo(DOCUMENT_COUNT);
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void nodesThatMissedTheStepAdoptIt() {
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    List<SimulatedNode> absentNodes = cluster.getNodes().subList(1, 3);
+    absentNodes.forEach(SimulatedNode::kill);
+    stepClocks(List.of(cluster.getNode(0)), STEP);
+    cluster.runFor(Duration.ofSeconds(10));
+    startAhead(absentNodes);
+
+    assertThat(countDocumentsLater("tomorrow")).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
+  void nodeThatMissedTheConfirmationLearnsItFromItsPeers() {
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    stepClocks(cluster.getNodes(), STEP);
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNode(2).kill();
+    confirmClocks();
+    startAhead(List.of(cluster.getNode(2)));
+
+    assertThat(countDocumentsLater("tomorrow")).isZero();
+    assertThat(cluster.awaitStatus(HealthStatus.GREEN).listProblems()).isEmpty();
+  }
+
+  @Test
+  void longStopOfTheWholeClusterNeedsNoConfirmation() {
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    restartAhead(cluster.getNodes());
+
+    assertThat(countDocumentsLater("tomorrow")).isZero();
+    assertThat(listProblems()).isEmpty();
+  }
+}

@@ -1,0 +1,186 @@
+package io.cedarline.shardhost.housekeeping;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.Empty;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.transport.Lane;
+import io.cedarline.common.transport.Rpc;
+import io.cedarline.common.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Makes the nodes' {@link ConfirmedClock}s agree, from feature level 4. A node that starts adopts a
+ * jump that it has missed. A node accepts a jump if most of its peers have that time without one,
+ * as after the suspension of its machine or a confirmation that it has missed. Thread-safe.
+ */
+public final class ClockJumpExchange {
+  /** {@code isInformed} is false until the node has asked its peers for missed jumps. */
+  record Report(long confirmedMillis, boolean hasJump, boolean isInformed) {}
+
+  private record Answer(Report report, long confirmedOrigin) {}
+
+  private static final Rpc<Empty, Report> READ_JUMP =
+      new Rpc<>("shard.read_clock_jump", Lane.CONTROL, Empty.CODEC, Codec.ofJson(Report.class));
+
+  private static final Rpc<Empty, Empty> CONFIRM_CLOCK =
+      new Rpc<>("shard.confirm_clock", Lane.CONTROL, Empty.CODEC, Empty.CODEC);
+
+  private static final Duration EXCHANGE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long nodes that start together wait for a further peer, which may know of a jump. */
+  private static final Duration STARTUP_WAIT = Duration.ofSeconds(5);
+
+  private final NodeRuntime runtime;
+  private final Transport transport;
+  private final ClusterClock clock;
+  private final ConfirmedClock confirmedClock;
+  private final long startMillis;
+  private volatile boolean isInformed;
+
+  public ClockJumpExchange(
+      NodeRuntime runtime, Transport transport, ClusterClock clock, ConfirmedClock confirmedClock) {
+    this.runtime = runtime;
+    this.transport = transport;
+    this.clock = clock;
+    this.confirmedClock = confirmedClock;
+    startMillis = clock.getMonotonicMillis();
+    transport.register(READ_JUMP, (_, _) -> completedFuture(createReport()));
+    transport.register(CONFIRM_CLOCK, (_, _) -> confirmLocalClock());
+  }
+
+  private boolean hasFourthLevel() {
+    return runtime.getFeatureLevel().getCommitted() >= FeatureLevel.FOURTH;
+  }
+
+  private Report createReport() {
+    boolean wasInformed = isInformed;
+    ConfirmedClock.Reading reading = confirmedClock.readClock();
+    return new Report(
+        reading.confirmedOrigin() + clock.getMonotonicMillis(), reading.hasJump(), wasInformed);
+  }
+
+  /** Returns the time without unconfirmed jumps, or empty while this node may have missed one. */
+  public OptionalLong findConfirmedMillis() {
+    return isInformed || !hasFourthLevel()
+        ? OptionalLong.of(confirmedClock.getEpochMillis())
+        : OptionalLong.empty();
+  }
+
+  /** Call once; it reschedules itself. */
+  public void exchangePeriodically(EventLoop loop) {
+    boolean isDue =
+        hasFourthLevel()
+            && !clock.listNodes().isEmpty()
+            && (!isInformed || confirmedClock.readClock().hasJump());
+    CompletableFuture<Void> exchange = isDue ? exchangeReports() : completedFuture(null);
+    exchange.whenCompleteAsync(
+        (_, _) -> loop.schedule(EXCHANGE_INTERVAL, () -> exchangePeriodically(loop)), loop);
+  }
+
+  private CompletableFuture<Void> exchangeReports() {
+    List<NodeId> peers = clock.selectPeers();
+    long requestMillis = clock.getMonotonicMillis();
+    return collectResults(peers, peer -> requestAnswer(peer, requestMillis))
+        .thenCompose(
+            answers -> {
+              if (!isInformed) {
+                adoptJumps(answers, peers.size());
+              }
+              ConfirmedClock.Reading reading = confirmedClock.readClock();
+              long agreeingCount =
+                  answers.stream().filter(answer -> confirms(answer, reading)).count();
+              return reading.hasJump() && agreeingCount > peers.size() / 2
+                  ? confirmedClock.confirmReading(reading)
+                  : completedFuture(null);
+            });
+  }
+
+  /** An answer that a pause of this node has delayed would look like a larger jump. */
+  private CompletableFuture<Optional<Answer>> requestAnswer(NodeId peer, long requestMillis) {
+    return transport
+        .request(peer, READ_JUMP, Empty.INSTANCE, MajorityClock.TIMEOUT)
+        .thenApply(
+            report -> {
+              long nowMillis = clock.getMonotonicMillis();
+              return Optional.of(new Answer(report, report.confirmedMillis - nowMillis))
+                  .filter(_ -> nowMillis - requestMillis <= MajorityClock.TIMEOUT.toMillis());
+            });
+  }
+
+  private void adoptJumps(List<Answer> answers, int peerCount) {
+    answers.stream()
+        .filter(answer -> answer.report.hasJump)
+        .forEach(answer -> confirmedClock.adoptJump(answer.confirmedOrigin));
+    boolean hasWaited = clock.getMonotonicMillis() - startMillis >= STARTUP_WAIT.toMillis();
+    if (answers.size() == peerCount || (hasWaited && !answers.isEmpty())) {
+      isInformed = true;
+    }
+  }
+
+  private static boolean confirms(Answer answer, ConfirmedClock.Reading reading) {
+    return answer.report.isInformed
+        && !answer.report.hasJump
+        && reading.origin() - answer.confirmedOrigin <= ClusterClock.TOLERANCE_MILLIS;
+  }
+
+  private CompletableFuture<Empty> confirmLocalClock() {
+    return confirmedClock.confirmReading(confirmedClock.readClock()).thenApply(_ -> Empty.INSTANCE);
+  }
+
+  /**
+   * Has every reachable node accept its present time, and fails unless they are a majority. Below
+   * feature level 4, only this node does.
+   */
+  public CompletableFuture<Void> confirmClocks() {
+    List<NodeId> nodes = clock.listNodes();
+    if (!hasFourthLevel()) {
+      return nodes.contains(transport.getLocalNode())
+          ? confirmLocalClock().thenAccept(_ -> {})
+          : failedFuture(
+              new CedarlineException(
+                  ErrorType.ILLEGAL_ARGUMENT,
+                  "below feature level %d, send this request to each of the nodes %s"
+                      .formatted(FeatureLevel.FOURTH, nodes)));
+    }
+    return collectResults(
+            nodes,
+            node ->
+                transport
+                    .request(node, CONFIRM_CLOCK, Empty.INSTANCE, CONFIRMATION_TIMEOUT)
+                    .thenApply(_ -> Optional.of(node)))
+        .thenAccept(
+            confirmedNodes -> {
+              if (confirmedNodes.size() <= nodes.size() / 2) {
+                throw new CedarlineException(
+                    ErrorType.NO_QUORUM,
+                    "only %s of the nodes %s stored the confirmation; repeat the request"
+                        .formatted(confirmedNodes, nodes));
+              }
+            });
+  }
+
+  /** Completes once every request has ended, with the results of the successful ones. */
+  private static <T> CompletableFuture<List<T>> collectResults(
+      List<NodeId> nodes, Function<NodeId, CompletableFuture<Optional<T>>> request) {
+    List<CompletableFuture<Optional<T>>> results =
+        nodes.stream()
+            .map(node -> request.apply(node).exceptionally(_ -> Optional.empty()))
+            .toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().flatMap(result -> result.join().stream()).toList());
+  }
+}
