@@ -12,3 +12,4 @@
 | `LoadIdentityIT.expiredKeysLeaveNoDoubtAboutRowsWithoutIds` | Backdates the keys in the record instead of the checkpoint, and has a longer name. | The assertions are the same. A new test has a missing document. |
 | `LoadIT.resumesFromACheckpointOfFormatVersion1` | Also deletes the record. | The release of that format kept none. |
 | `LoadIT.aRestartAfterAFailedRefreshWritesNothingAgain`, `LoadWithoutAdminRoleTest` | Let the refresh before the first row succeed. | That refresh is new. The fault and the assertions are the same. |
+| `LogDamageTest.unreadableUnusedSectorIsOverwritten` | Expects the byte 1 in the overwritten sector, instead of 0. | The sector now holds a filler frame. The read must still succeed. |

@@ -26,6 +26,9 @@ A node that has lost only this file no longer catches up by itself; the operator
 
 The tester once saw a red shard after a start without `log/segments`, also after the directory was put back. That was not reproduced or changed.
 
+That start had created an empty directory and marked every group with a segment as corrupt, which is durable. From 0.5.0, a start is refused if the directory is missing and the manifest lists
+a segment (`MissingLogFileTest.missingSegmentsDirectoryIsRefused`). An empty directory is not refused, because trims after the last checkpoint can leave exactly that.
+
 ## An emptied or zero-filled file
 
 The start now also refuses a `log/wal` without any valid frame header, once a store or a checkpointed batch exists. Each start writes a stale frame without records into the last sector, and so does the overwriting of an unreadable block,

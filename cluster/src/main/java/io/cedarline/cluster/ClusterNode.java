@@ -67,14 +67,12 @@ import io.cedarline.shardhost.ShardHost;
 import io.cedarline.shardhost.housekeeping.ClockJumpExchange;
 import io.cedarline.shardhost.housekeeping.ClusterClock;
 import io.cedarline.shardhost.housekeeping.ConfirmedClock;
-import io.cedarline.storage.log.RestoreRecord;
 import io.cedarline.writecoordination.DocumentCoordinator;
 import io.cedarline.writecoordination.RefreshCoordinator;
 import io.cedarline.writecoordination.RoutedDocumentCoordinator;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -166,13 +164,11 @@ public final class ClusterNode {
     metadata.registerCommand(DeleteLoadRecord.class);
     formation =
         new ClusterFormation(transport, localState, config.seeds(), info.incarnation().diskId());
-    Optional<Path> restoreRecordPath =
-        ports.logStore().findRestoreRecord().map(RestoreRecord::path);
     membershipCheck =
         new RouteMembershipCheck(
             info.id(),
             localState::get,
-            () -> restoreRecordPath.filter(ports.disk()::exists).isPresent(),
+            () -> ports.logStore().findRestoreRecord().isPresent(),
             formation::compareStateWithPeers,
             this::readLatestState);
     replication.setMembershipCheck(membershipCheck);

@@ -3,6 +3,8 @@ package io.cedarline.transport;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.NodeMetadata;
 import java.util.ArrayList;
@@ -16,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Admits, under each name, one process of this node's cluster. It needs no metadata leader.
@@ -25,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  * new process counts. The new process starts suspect or empty, so it votes only once q other voters
  * have admitted it, and the rest cannot form a majority with a superseded process.
  *
+ * <p>A process that may not descend from the run that it replaces is first told of that run. If its
+ * disk lacks that run's changes, it records so before it is admitted, and its sole voters wait.
+ *
  * <p>Thread-safe: {@code this} makes each decision atomic with its record.
  */
 final class IdentityAdmission implements PeerAdmission {
+  private static final Logger logger = LoggerFactory.getLogger(IdentityAdmission.class);
   private static final int MAX_SENT_ID_COUNT = 256;
 
   /** Finds the processes that answer under a name. */
@@ -48,6 +56,9 @@ final class IdentityAdmission implements PeerAdmission {
   private final RunRegistry registry;
   private final Prober prober;
 
+  /** The last run on this disk before the current one, or null if the registry names none. */
+  private final @Nullable NodeRun previousRun;
+
   private final Set<HostAndPort> addressesAdmittedBeforeJoin = new HashSet<>();
   private final AtomicLong registeredStateVersion = new AtomicLong();
   private boolean needsInheritedMarks;
@@ -64,8 +75,8 @@ final class IdentityAdmission implements PeerAdmission {
             || (!ownHolders.isEmpty()
                 && !ownHolders.getFirst().address().equals(local.run().address()));
     markInheritedAddresses();
-    List<Holder> predecessors =
-        Stream.ofNullable(registry.findRun(localName)).map(Holder::of).toList();
+    previousRun = registry.findRun(localName);
+    List<Holder> predecessors = Stream.ofNullable(previousRun).map(Holder::of).toList();
     registry.recordRun(null, localName, local.run(), listReplacedIds(predecessors, local.run()));
   }
 
@@ -196,7 +207,46 @@ final class IdentityAdmission implements PeerAdmission {
           Refusal.Kind.UNVERIFIED,
           "the new process of node [%s] does not answer at [%s]".formatted(peer, run.address()));
     }
+    NodeRun replacedRun = registry.findRun(peer);
+    if (replacedRun != null && needsComparison(identity, replacedRun)) {
+      String reason =
+          "the disk of node [%s] may lack the changes of its run %d at [%s]"
+              .formatted(peer, replacedRun.number(), replacedRun.address());
+      return completedFuture(
+          Optional.of(new Refusal(reason, Refusal.Kind.UNVERIFIED, replacedRun)));
+    }
     return recordAdmission(peer, identity, holders);
+  }
+
+  /**
+   * The first run on a disk has no data. Any other exceeds and supersedes each of its ancestors.
+   */
+  private boolean needsComparison(PeerIdentity identity, NodeRun replacedRun) {
+    NodeRun run = identity.run();
+    return local.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.FOURTH
+        && run.number() > 1
+        && !run.continuityId().equals(replacedRun.continuityId())
+        && !identity.supersededIds().contains(replacedRun.id())
+        && (run.number() <= replacedRun.number()
+            || !identity.supersededIds().contains(replacedRun.continuityId()));
+  }
+
+  /** Blocks. Later handshakes name the id of {@code replacedRun}, which ends the refusals. */
+  private void compareDisk(NodeRun replacedRun) {
+    if (lacksChangesOf(replacedRun)) {
+      local.rollbackRecorder().run();
+    }
+    registry.recordRun(null, localName, local.run(), List.of(replacedRun.id()));
+  }
+
+  /** A superseded run with a high number can be that of a disk which this one has replaced. */
+  private boolean lacksChangesOf(NodeRun replacedRun) {
+    if (previousRun == null) {
+      return false;
+    }
+    return previousRun.continuityId().equals(replacedRun.continuityId())
+        ? replacedRun.number() >= local.run().number()
+        : !registry.isSuperseded(replacedRun.continuityId());
   }
 
   private boolean isCompetitor(NodeId peer, @Nullable PeerIdentity found, NodeRun newRun) {
@@ -279,6 +329,16 @@ final class IdentityAdmission implements PeerAdmission {
   /** A refused process that kept running would take the name at the holder's next restart. */
   @Override
   public void handleRefusal(NodeId peer, Refusal refusal) {
+    NodeRun replacedRun = refusal.replacedRun();
+    if (replacedRun != null) {
+      CompletableFuture.runAsync(
+              () -> compareDisk(replacedRun), local.runtime().getExecutor(WorkerPool.READ))
+          .exceptionally(
+              failure -> {
+                logger.warn("cannot record that the disk is old; peers refuse this node", failure);
+                return null;
+              });
+    }
     if (refusal.kind() == Refusal.Kind.SUPERSEDED
         || (refusal.kind() == Refusal.Kind.DUPLICATE && !isRegistered(localName, local.run()))) {
       local

@@ -14,6 +14,8 @@ import java.util.function.Supplier;
  * @param stateSupplier returns the node's copy of the cluster state, on any thread
  * @param terminator gets the reason why this process has lost its name. It must stop the process,
  *     and make the next start treat the disk as rolled back.
+ * @param rollbackRecorder durably records that the disk lacks the changes of an earlier run; it may
+ *     block
  */
 public record LocalNode(
     NodeRun run,
@@ -21,4 +23,5 @@ public record LocalNode(
     Disk disk,
     Path registryFile,
     Supplier<ClusterState> stateSupplier,
-    Consumer<String> terminator) {}
+    Consumer<String> terminator,
+    Runnable rollbackRecorder) {}

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What a process states in a handshake, besides its name. Layout: the components in order.
  *
  * @param clusterUuid null until the node has joined a cluster
- * @param supersededIds the latest continuity ids, of any node, that the sender knows as superseded
+ * @param supersededIds the latest continuity ids, of any node, that the sender knows as superseded,
+ *     and the ids of the runs with which their successors have compared their disks
  * @param registeredStateVersion the latest version of the cluster state in which the sender has
  *     seen its continuity id registered, or 0
  */

@@ -93,7 +93,8 @@ class IdentityAdmissionTest {
               new FileSystemDisk(),
               registryFile,
               () -> state,
-              termination::complete));
+              termination::complete,
+              () -> {}));
       return this;
     }
 

@@ -159,7 +159,8 @@ public final class SimulatedNode {
           } finally {
             runtime.reportFatalError(LOST_NAME_MESSAGE, new IllegalStateException(reason));
           }
-        });
+        },
+        logStore::markRolledBack);
   }
 
   /** Ends the process, as kill -9 does. */

@@ -297,6 +297,90 @@ class OldDiskTest {
     assertThatThrownBy(() -> trustDisk(fixture, original)).hasMessageContaining("log/rolled-back");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void soleReplicaOfAnOriginalThatRebootsAfterItsCopyWaits(int isolatedStartCount) {
+    SimulatedCluster cluster = startClusterWithIdentityChecks(3);
+    PlacementFixture fixture = new PlacementFixture(cluster, 1, 0);
+    ShardRoute route = fixture.getRoutes().getFirst();
+    SimulatedNode original = cluster.getNode(route.getNodes().getFirst());
+    original.kill();
+    SimulatedNode copy =
+        cluster.createNode(original.getId().name(), "copy", null, cluster.getSeeds());
+    copy.restoreBackup(original.createBackup());
+    copy.start();
+    cluster.runFor(Duration.ofSeconds(20));
+    fixture.writeDocuments(5);
+    copy.kill();
+    cluster.getNetwork().isolate(original.getId());
+    for (int i = 0; i < isolatedStartCount; i++) {
+      original.losePower();
+      original.start();
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    original.losePower();
+    cluster.getNetwork().heal();
+    original.start();
+
+    assertSoleReplicaWaits(fixture, original);
+  }
+
+  private static void assertSoleReplicaWaits(PlacementFixture fixture, SimulatedNode node) {
+    fixture.cluster.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.cluster.findLeader(fixture.getRoutes().getFirst().shardId())).isEmpty();
+    assertThat(fixture.cluster.getState().isLive(node.getId())).isTrue();
+    assertThatThrownBy(() -> trustDisk(fixture, node)).hasMessageContaining("log/rolled-back");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotFromBeforeARestartIsToldFromAReboot(boolean isRestored) {
+    SimulatedCluster cluster = startClusterWithIdentityChecks(3);
+    PlacementFixture fixture = new PlacementFixture(cluster, 1, 0);
+    SimulatedNode node = cluster.getNode(fixture.getRoutes().getFirst().getNodes().getFirst());
+    SimulatedNode.Backup backup = node.createBackup();
+    node.kill();
+    node.start();
+    cluster.awaitAllNodes();
+    fixture.writeDocuments(5);
+
+    node.losePower();
+    if (isRestored) {
+      node.restoreBackup(backup);
+    }
+    node.start();
+
+    if (isRestored) {
+      assertSoleReplicaWaits(fixture, node);
+    } else {
+      cluster.runFor(Duration.ofSeconds(15));
+      fixture.writeDocuments(5);
+      fixture.checkFeedAndDocuments();
+    }
+  }
+
+  @Test
+  void diskThatKnowsNoPeerIsAdmittedAfterTheComparison() {
+    SimulatedCluster cluster = startClusterWithIdentityChecks(1);
+    PlacementFixture fixture = new PlacementFixture(cluster, 1, 2);
+    SimulatedNode node = cluster.getNode(0);
+    SimulatedNode.Backup backup = node.createBackup();
+    node.kill();
+    node.start();
+    PlacementTest.addNodes(cluster, 2);
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
+
+    node.losePower();
+    node.restoreBackup(backup);
+    node.start();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(node.getProcess().getMetadata().getState().nodes()).hasSize(3);
+    fixture.writeUntil(() -> fixture.isConverged(3, 3));
+    fixture.checkFeedAndDocuments();
+  }
+
   /** Peers admit each other by name here, as they did at feature level 1. */
   @Test
   void machineThatWasReplacedAtTheFirstLevelFormsNoMajorityWithALaggingPeer() {

@@ -78,7 +78,7 @@ public final class PlacementService {
         OLD_DISK,
         switch (record.evidence()) {
           case ROLLED_BACK ->
-              "the restart marker of node [%s], or its refusal by a peer, proves that its disk lacks changes that it had stored; start the nodes that it waits for, or delete [%s] on that node to accept the loss of acknowledged writes"
+              "the restart marker of node [%s], a peer, or an erased end of its log proves that its disk lacks changes that it had stored; start the nodes that it waits for, or delete [%s] on that node to accept the loss of acknowledged writes"
                   .formatted(node, record.path());
           case COPIED ->
               "the data directory of node [%s] is a copy, or comes from another machine; acknowledged writes can be lost if the original ran after the copying began, or ever starts again; start the nodes that it waits for, or rule out both and delete [%s] on that node"

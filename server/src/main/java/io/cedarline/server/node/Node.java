@@ -178,7 +178,8 @@ public final class Node implements AutoCloseable {
           } finally {
             haltProcess(reason, new IllegalStateException("the process has lost its node name"));
           }
-        });
+        },
+        ports.logStore()::markRolledBack);
   }
 
   private static ClusterConfig createClusterConfig(NodeConfig config, ThreadedRuntime runtime) {

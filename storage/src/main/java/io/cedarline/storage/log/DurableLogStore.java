@@ -51,7 +51,8 @@ public final class DurableLogStore implements LogStore {
     reserve.prepareStart();
     Checkpointer checkpointer = new Checkpointer(directory, incarnation, options, reserve);
     recovery.commit(checkpointer);
-    WriteAheadLog wal = WriteAheadLog.open(directory, options.walBytes(), incarnation.id());
+    WriteAheadLog wal =
+        WriteAheadLog.open(directory, options.walBytes(), incarnation.id(), recovery.isWalFilled());
     RestartMarker.Writer markerWriter =
         marker.openWriter(incarnation, recovery.sequence(), diskStatus);
     executors = new LogExecutors(runtime);
@@ -88,9 +89,9 @@ public final class DurableLogStore implements LogStore {
 
   /**
    * Throws {@link CorruptDataException} if {@code directory} lacks its manifest or write-ahead log
-   * although one of {@code stateDirectories} has content, or if that log was erased after its first
-   * batch. Call it before {@link #open}, after which the original file no longer restores the data.
-   * Changes no file.
+   * although one of {@code stateDirectories} has content, if that log was erased after its first
+   * batch, or if the directory of the manifest's segments is missing. Call it before {@link #open},
+   * after which the original file no longer restores the data. Changes no file.
    */
   public static void requireLogForState(Disk disk, Path directory, List<Path> stateDirectories) {
     LogDirectory logDirectory = new LogDirectory(disk, directory);
@@ -109,6 +110,14 @@ public final class DurableLogStore implements LogStore {
             "[%s] is missing, but [%s] holds data"
                 .formatted(file, statePaths.getFirst().getParent()));
       }
+    }
+    Path segmentsPath = logDirectory.getSegmentsPath();
+    if (!disk.exists(segmentsPath)
+        && manifestFile.exists()
+        && !manifestFile.read().segments().isEmpty()) {
+      throw new CorruptDataException(
+          "[%s] is missing, but [%s] lists files in it"
+              .formatted(segmentsPath, manifestFile.path()));
     }
     // Up to release 0.3.0, a node that had logged nothing had no frame, and only a native library
     // in its state directory.
@@ -165,6 +174,14 @@ public final class DurableLogStore implements LogStore {
   public void markSuperseded() {
     directory.disk().create(directory.getSupersededPath()).close();
     directory.disk().syncDirectory(directory.path());
+  }
+
+  @Override
+  public void markRolledBack() {
+    if (getGroups().values().stream().anyMatch(group -> group.getHardState().suspect())) {
+      directory.setRestoreRecord(Optional.of(RestoreRecord.Evidence.ROLLED_BACK));
+      directory.disk().syncDirectory(directory.path());
+    }
   }
 
   @Override

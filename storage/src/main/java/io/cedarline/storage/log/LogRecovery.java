@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * @param sequence the last batch that the registry includes
  * @param evidence what this start, or an earlier one whose groups are still suspect, has found
  * @param unreadableOffsets the sectors of the write-ahead log whose reads failed
+ * @param isWalFilled whether that log has no blank sector
  */
 record LogRecovery(
     GroupRegistry registry,
@@ -30,7 +31,8 @@ record LogRecovery(
     Incarnation incarnation,
     DiskStatus status,
     Optional<Evidence> evidence,
-    List<Long> unreadableOffsets) {
+    List<Long> unreadableOffsets,
+    boolean isWalFilled) {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
   static LogRecovery recover(
@@ -55,7 +57,8 @@ record LogRecovery(
         new Incarnation(diskId, incarnationId, 1, incarnationId, null),
         DiskStatus.EMPTY,
         Optional.empty(),
-        List.of());
+        List.of(),
+        false);
   }
 
   private static UUID generateUuid(RandomGenerator random) {
@@ -91,7 +94,8 @@ record LogRecovery(
     boolean lacksBatches =
         !replay.damaged() && position.map(Position::incarnation).equals(Optional.of(previous.id()));
     Set<Evidence> evidence = EnumSet.noneOf(Evidence.class);
-    if (predecessorId.isEmpty() && (lacksBatches || marker.hasLaterRun(previous))) {
+    if (predecessorId.isEmpty()
+        && (lacksBatches || replay.erased() || marker.hasLaterRun(previous))) {
       evidence.add(Evidence.ROLLED_BACK);
     } else if (predecessorId.isEmpty() && directory.getFingerprint().isCopied()) {
       evidence.add(Evidence.COPIED);
@@ -126,7 +130,8 @@ record LogRecovery(
             predecessorId.orElse(null)),
         predecessorId.isPresent() ? DiskStatus.CURRENT : DiskStatus.SUSPECT,
         evidence.stream().findFirst(),
-        replay.unreadableOffsets());
+        replay.unreadableOffsets(),
+        replay.filled());
   }
 
   private static boolean isCurrent(
@@ -166,8 +171,8 @@ record LogRecovery(
         disk.delete(path);
       }
     }
-    updateRestoreRecord(directory);
-    directory.listRestoreRecords().forEach(record -> LOGGER.warn(record.describeEffect()));
+    // The checkpoint syncs the directory.
+    directory.setRestoreRecord(evidence);
     checkpointer.writeCheckpoint(registry.captureSnapshot(sequence));
     disk.delete(directory.getSupersededPath());
     directory.getFingerprint().renewFile();
@@ -181,20 +186,5 @@ record LogRecovery(
           unreadableOffsets.getFirst());
       WriteAheadLog.overwriteSectors(directory, unreadableOffsets);
     }
-  }
-
-  /** The next checkpoint syncs the directory. */
-  private void updateRestoreRecord(LogDirectory directory) {
-    RestoreRecord current = evidence.map(directory::getRestoreRecord).orElse(null);
-    if (current != null) {
-      LOGGER.warn(
-          "The data directory was restored, copied or moved, as [{}] records; it may lack"
-              + " acknowledged writes",
-          current.path());
-      directory.disk().create(current.path()).close();
-    }
-    directory.listRestoreRecords().stream()
-        .filter(record -> !record.equals(current))
-        .forEach(record -> directory.disk().delete(record.path()));
   }
 }

@@ -45,6 +45,9 @@ public interface LogStore extends AutoCloseable {
    */
   void markSuperseded();
 
+  /** Records that the disk lacks changes of an earlier run, unless no group is suspect. Blocks. */
+  void markRolledBack();
+
   DiskStatus getDiskStatus();
 
   /** Returns all groups, including those with {@link GroupLog#isCorrupt}. */

@@ -14,7 +14,9 @@ public record RestoreRecord(Evidence evidence, Path path) {
 
   /** What the start found, the stronger evidence first. */
   public enum Evidence {
-    /** The restart marker, or the refusal by a peer, proved that the disk lacks changes. */
+    /**
+     * The restart marker, a peer, or an erased end of the log showed that the disk lacks changes.
+     */
     ROLLED_BACK("rolled-back"),
     /** The directory is a copy or on another machine, and no restart marker proved it current. */
     COPIED("copied");

@@ -40,11 +40,6 @@ final class SectorReader {
     return bytes;
   }
 
-  /** Returns whether a read has failed in a sector that overlaps the range. */
-  boolean hasUnreadableSector(long offset, int length) {
-    return !unreadableOffsets.subSet(offset - offset % SECTOR_BYTES, offset + length).isEmpty();
-  }
-
   List<Long> listUnreadableOffsets() {
     return List.copyOf(unreadableOffsets);
   }

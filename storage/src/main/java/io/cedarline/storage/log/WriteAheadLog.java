@@ -9,11 +9,12 @@ import io.cedarline.storage.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -31,15 +32,24 @@ import java.util.stream.LongStream;
  * frames have another incarnation or an old sequence number. No document can imitate a header,
  * because the incarnation is random.
  *
- * <p>A file that has been opened always holds a frame, if only a stale one without records. That
- * distinguishes it from an erased file.
+ * <p>A file that has been opened always holds a frame, and {@link WalFiller} leaves no blank sector
+ * in it. That distinguishes an erased file, and erased frames, from the end of the log.
  */
 final class WriteAheadLog implements AutoCloseable {
   static final int SECTOR_BYTES = 512;
 
   private static final int FORMAT_VERSION = 1;
-  private static final int HEADER_BYTES = 1 + 16 + 8 + 4 + Checksums.CHECKSUM_BYTES;
-  private static final int SCAN_BUFFER_BYTES = 256 * SECTOR_BYTES;
+  static final int HEADER_BYTES = 1 + 16 + 8 + 4 + Checksums.CHECKSUM_BYTES;
+  static final int SCAN_BUFFER_BYTES = 256 * SECTOR_BYTES;
+
+  /**
+   * Ends a frame's padding, so that its last sector is not blank. Up to release 0.4.0, which did
+   * not fill the file, the padding is all zeros.
+   */
+  private static final byte PADDING_MARK = 1;
+
+  /** One frame in {@link #SECTOR_BYTES} has no padding. */
+  private static final int MAX_EXAMINED_PADDING_COUNT = 16;
 
   /**
    * The result of a replay.
@@ -48,11 +58,23 @@ final class WriteAheadLog implements AutoCloseable {
    *     frame shows that it was durable
    * @param unreadableOffsets the offsets of the sectors whose reads failed
    * @param interrupted whether one of those sectors may hold the frame after {@code lastSequence}
+   * @param erased whether a sector that may hold that frame was cut off, or overwritten with zeros
+   *     or ones
+   * @param filled whether the file has no blank or unreadable sector
    */
   record Replay(
-      long lastSequence, boolean damaged, List<Long> unreadableOffsets, boolean interrupted) {}
+      long lastSequence,
+      boolean damaged,
+      List<Long> unreadableOffsets,
+      boolean interrupted,
+      boolean erased,
+      boolean filled) {}
 
-  private record Body(long offset, int length) {}
+  private record Body(long offset, int length) {
+    long getPaddedEnd() {
+      return Math.ceilDiv(offset + length, SECTOR_BYTES) * SECTOR_BYTES;
+    }
+  }
 
   /** Positions grow without bound; the offset in the file is the position modulo its size. */
   private record Frame(long sequence, long position) {}
@@ -70,17 +92,16 @@ final class WriteAheadLog implements AutoCloseable {
   }
 
   /** Opens the file for writing from its start. A manifest of the incarnation must be durable. */
-  static WriteAheadLog open(LogDirectory directory, long capacity, UUID incarnationId) {
+  static WriteAheadLog open(
+      LogDirectory directory, long capacity, UUID incarnationId, boolean isFilled) {
     Disk disk = directory.disk();
     Path path = directory.getWalPath();
     try (DiskFile file = disk.exists(path) ? disk.open(path) : disk.create(path)) {
-      file.truncate(capacity);
-      file.preallocate(capacity);
-      file.write(capacity - SECTOR_BYTES, encodeStaleFrame());
-      file.force();
+      WalFiller.prepareFile(file, capacity, isFilled);
     }
     disk.syncDirectory(directory.path());
-    return new WriteAheadLog(disk.open(path), capacity, incarnationId);
+    // The last sector keeps its filler.
+    return new WriteAheadLog(disk.open(path), capacity - SECTOR_BYTES, incarnationId);
   }
 
   /** Returns whether the file holds a valid frame header of any incarnation. */
@@ -97,12 +118,13 @@ final class WriteAheadLog implements AutoCloseable {
   static Replay replay(LogDirectory directory, Manifest manifest, Consumer<LogRecord> consumer) {
     long sequence = manifest.sequence();
     if (!directory.disk().exists(directory.getWalPath())) {
-      return new Replay(sequence, false, List.of(), false);
+      return new Replay(sequence, false, List.of(), false, false, false);
     }
     try (DiskFile file = directory.disk().open(directory.getWalPath())) {
       SectorReader reader = new SectorReader(file);
+      WalFiller.Scan scan = new WalFiller.Scan();
       NavigableMap<Long, Body> bodies =
-          findBodies(reader, file.getSize(), manifest.incarnation().id());
+          findBodies(reader, file.getSize(), manifest.incarnation().id(), scan);
       for (Body body = bodies.get(sequence + 1); body != null; body = bodies.get(sequence + 1)) {
         if (body.offset() + body.length() > file.getSize()) {
           break;
@@ -114,30 +136,46 @@ final class WriteAheadLog implements AutoCloseable {
         new BinaryReader(bytes).readList(LogRecord::read).forEach(consumer);
         sequence++;
       }
+      boolean wasFilled =
+          scan.wasFilled()
+              || bodies.values().stream()
+                  .limit(MAX_EXAMINED_PADDING_COUNT)
+                  .anyMatch(body -> hasPaddingMark(reader, body, file.getSize()));
       return new Replay(
           sequence,
           bodies.higherKey(sequence + 1) != null,
           reader.listUnreadableOffsets(),
-          mayHaveUnreadableSuccessor(reader, bodies, sequence));
+          mayHoldSuccessor(new TreeSet<>(reader.listUnreadableOffsets()), bodies, sequence),
+          wasFilled && mayHoldSuccessor(scan.listMissingOffsets(file.getSize()), bodies, sequence),
+          scan.isComplete());
     }
   }
 
-  /** A frame starts in the sector after its predecessor or, like the first frame, at offset 0. */
-  private static boolean mayHaveUnreadableSuccessor(
-      SectorReader reader, NavigableMap<Long, Body> bodies, long sequence) {
+  private static boolean hasPaddingMark(SectorReader reader, Body body, long fileSize) {
+    return body.getPaddedEnd() > body.offset() + body.length()
+        && body.getPaddedEnd() <= fileSize
+        && reader.readBytes(body.getPaddedEnd() - 1, 1)[0] == PADDING_MARK;
+  }
+
+  /**
+   * Returns whether one of the sectors at {@code offsets} may hold the frame after {@code
+   * sequence}. A frame starts in the sector after its predecessor or, like the first frame, at
+   * offset 0.
+   */
+  private static boolean mayHoldSuccessor(
+      NavigableSet<Long> offsets, NavigableMap<Long, Body> bodies, long sequence) {
     Body next = bodies.get(sequence + 1);
     if (next != null) {
-      return reader.hasUnreadableSector(next.offset(), next.length());
+      return !offsets.subSet(next.offset() - HEADER_BYTES, next.offset() + next.length()).isEmpty();
     }
-    if (reader.hasUnreadableSector(0, HEADER_BYTES)) {
+    if (offsets.contains(0L)) {
       return true;
     }
     Body last = bodies.get(sequence);
     if (last == null) {
-      return !bodies.isEmpty() && !reader.listUnreadableOffsets().isEmpty();
+      return !bodies.isEmpty() && !offsets.isEmpty();
     }
-    long nextOffset = Math.ceilDiv(last.offset() + last.length(), SECTOR_BYTES) * SECTOR_BYTES;
-    return reader.hasUnreadableSector(nextOffset, HEADER_BYTES);
+    return offsets.contains(last.getPaddedEnd());
   }
 
   /**
@@ -149,7 +187,7 @@ final class WriteAheadLog implements AutoCloseable {
       for (long start :
           offsets.stream().map(offset -> offset - offset % SCAN_BUFFER_BYTES).distinct().toList()) {
         int byteCount = (int) Math.min(SCAN_BUFFER_BYTES, file.getSize() - start);
-        file.write(start, ByteBuffer.wrap(Arrays.copyOf(encodeStaleFrame().array(), byteCount)));
+        file.write(start, WalFiller.createSectors(byteCount));
       }
       file.force();
     }
@@ -157,11 +195,12 @@ final class WriteAheadLog implements AutoCloseable {
 
   /** Examines every sector, so that it also finds the frames behind a damaged one. */
   private static NavigableMap<Long, Body> findBodies(
-      SectorReader reader, long size, UUID incarnationId) {
+      SectorReader reader, long size, UUID incarnationId, WalFiller.Scan scan) {
     NavigableMap<Long, Body> bodies = new TreeMap<>();
     for (long start = 0; start < size; start += SCAN_BUFFER_BYTES) {
       byte[] bytes = reader.readBytes(start, (int) Math.min(SCAN_BUFFER_BYTES, size - start));
       for (int offset = 0; offset + HEADER_BYTES <= bytes.length; offset += SECTOR_BYTES) {
+        scan.addSector(start + offset, bytes, offset);
         BinaryReader header = new BinaryReader(bytes, offset, HEADER_BYTES);
         int version = header.readByte();
         if (header.readUuid().equals(incarnationId)
@@ -198,8 +237,9 @@ final class WriteAheadLog implements AutoCloseable {
     return true;
   }
 
-  private static ByteBuffer encodeStaleFrame() {
-    return encodeFrame(new UUID(0, 0), 0, List.of());
+  /** Returns one sector with a frame that belongs to no incarnation. */
+  static byte[] encodeStaleFrame(long sequence) {
+    return encodeFrame(new UUID(0, 0), sequence, List.of()).array();
   }
 
   private static ByteBuffer encodeFrame(
@@ -210,10 +250,14 @@ final class WriteAheadLog implements AutoCloseable {
     BinaryWriter header = new BinaryWriter(HEADER_BYTES).writeByte(FORMAT_VERSION);
     header.writeUuid(incarnationId).writeLong(sequence).writeInt(body.remaining());
     int sectorCount = Math.ceilDiv(HEADER_BYTES + body.remaining(), SECTOR_BYTES);
-    return ByteBuffer.allocate(sectorCount * SECTOR_BYTES)
-        .put(Checksums.appendChecksum(header))
-        .put(body)
-        .clear();
+    ByteBuffer frame =
+        ByteBuffer.allocate(sectorCount * SECTOR_BYTES)
+            .put(Checksums.appendChecksum(header))
+            .put(body);
+    if (frame.hasRemaining()) {
+      frame.put(frame.limit() - 1, PADDING_MARK);
+    }
+    return frame.clear();
   }
 
   @Override

@@ -60,7 +60,7 @@ final class LogDamageTest {
 
     assertThat(log.getLastIndex()).isEqualTo(3);
     try (DiskFile file = fixture.disk.open(WAL)) {
-      assertThat(file.read(offset, 1)).containsExactly(0);
+      assertThat(file.read(offset, 1)).containsExactly(1);
     }
   }
 

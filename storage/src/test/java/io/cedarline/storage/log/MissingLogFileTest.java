@@ -39,6 +39,21 @@ class MissingLogFileTest {
         .hasMessageContaining("[" + file + "] is missing");
   }
 
+  @Test
+  void missingSegmentsDirectoryIsRefused() {
+    fixture.openStore();
+    fixture.appendEntries(fixture.createGroup(LogFixture.SHARD), 1);
+    fixture.restartProcess();
+    fixture.killProcess();
+    Path segments = LogFixture.DIRECTORY.resolve("segments");
+    fixture.disk.list(segments).forEach(fixture.disk::delete);
+    fixture.disk.delete(segments);
+
+    assertThatThrownBy(this::requireLog)
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("[" + segments + "] is missing");
+  }
+
   private void overwriteWal(long byteCount, int value) {
     byte[] bytes = new byte[(int) byteCount];
     Arrays.fill(bytes, (byte) value);
