@@ -13,3 +13,6 @@
 | `LoadIT.resumesFromACheckpointOfFormatVersion1` | Also deletes the record. | The release of that format kept none. |
 | `LoadIT.aRestartAfterAFailedRefreshWritesNothingAgain`, `LoadWithoutAdminRoleTest` | Let the refresh before the first row succeed. | That refresh is new. The fault and the assertions are the same. |
 | `LogDamageTest.unreadableUnusedSectorIsOverwritten` | Expects the byte 1 in the overwritten sector, instead of 0. | The sector now holds a filler frame. The read must still succeed. |
+| `FeedStateTest.readsACursorLimitWithARefusedCursor` | Expects both fields of 0.3.0 in the result. | It asserted their loss, which was suspects-2. |
+| `RestoreTest.restoreOfADeletedIndexAcceptsKeysFromBeforeTheDeletion`, `abandonedRestoreKeepsRefusingKeysFromBeforeTheDeletion` | The restore names the deleted index as its source, as the command does. Each has one more case. | Without a source, the first could not tell an unrelated restore, which was suspects-10. The expected statuses are the same. |
+| `OutcomeLevelTest`, `FastClientClockTest` | Set-up steps moved to helper methods. | The steps and assertions are the same. |

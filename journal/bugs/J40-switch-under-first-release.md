@@ -1,6 +1,6 @@
 # J40: an alias switch under 0.1.0 protects no retry
 
-Known from the design ([retries-across-aliases.md](../retries-across-aliases.md)). **Open: the stored state does not allow a fix.** The argument was made on paper.
+Known from the design ([retries-across-aliases.md](../retries-across-aliases.md)). **Fixed in 0.5.0.** The first argument, that the stored state allows no fix, was made on paper.
 
 Release 0.1.0 keeps no history of aliases in the cluster state, and no requested name with an outcome. These histories leave the same state:
 
@@ -34,3 +34,11 @@ got 27 refusals after the upgrade and none after a restore. Alone, the same retr
 
 On real processes, both kinds of retry now get 422 after a restore by this release, and after one by 0.3.0 with a later upgrade. `BackupJsonTest` covers it.
 A cluster whose level 0.3.0 raised has no floor, because that release stored no time of the raise: both retries write again there, within the retention.
+
+## Outcome in 0.5.0
+
+The argument above predates the 422 for ambiguous keys: the two histories need no different answers if both are refused. A write through an alias whose key no floor covers is now looked up in the other indices
+that may hold outcomes of level 1, and gets a 422 if one has the same request without another name. That also covers a cluster whose level 0.3.0 raised, and the indices of a restored backup of level 1 (K7).
+
+It costs one read for each such index, and a 503 while one is unavailable, for twice the retention after the upgrade or the restore. Writes with a UUIDv7 key under a floor, and writes to an index's own name, pay nothing.
+A former write index that was deleted, or left out of the restore, cannot be asked. Test: `DerivedIdTest.undatedKeyIsRefusedIfAnUnlistedIndexOfLevelOneHasItsOutcome`.

@@ -67,3 +67,8 @@ Refusing keys that are dated ahead would close the remainder, but would stop cli
 The start of a restore ends the floor, and the deletion of an unfinished index set none. It now sets one for the index's own name, which the next restore ends again.
 Keeping the earlier floor until the restore has finished would need a second floor, because the backup's own is merged in before that.
 `RestoreTest.abandonedRestoreKeepsRefusingKeysFromBeforeTheDeletion` tests it.
+
+## More than 10,000 unused names
+
+The dropped floors are now folded into that of the reserved name `_unlisted`, which every name inherits when it comes into use without a history. Applying it at each write was rejected on paper, because
+it would refuse queued edits to names that were never deleted. It needs no new form. The floor `_upgrade` could be dropped as the oldest too, and no longer is. Test: `WriteHistoryPlannerTest`.

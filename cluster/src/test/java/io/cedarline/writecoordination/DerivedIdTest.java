@@ -14,6 +14,7 @@ import io.cedarline.metadata.index.AliasAction;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.ClusterStateBuilder;
 import io.cedarline.metadata.state.IndexMetadata.LegacyIds;
+import io.cedarline.metadata.state.WriteHistory;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +38,14 @@ class DerivedIdTest {
           .values()
           .forEach(index -> builder.putIndex(index.withLegacyIds(LegacyIds.MIGRATED)));
       return builder.build();
+    }
+  }
+
+  /** Leaves the state of release 0.1.0, which recorded no switch of an alias. */
+  public record ForgetSwitches() implements ControllerCommand {
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      return state.toBuilder().putWriteHistory("live", WriteHistory.EMPTY).build();
     }
   }
 
@@ -139,6 +148,31 @@ class DerivedIdTest {
                 createItem(createDatedKey())))
         .map(TestDocuments::getStatus)
         .containsExactly(422, 422, 200, 200);
+  }
+
+  @Test
+  void undatedKeyIsRefusedIfAnUnlistedIndexOfLevelOneHasItsOutcome() {
+    cluster
+        .getNodes()
+        .forEach(node -> node.getProcess().getMetadata().registerCommand(ForgetSwitches.class));
+    WriteItem retried = createIndexItem("live", "a", "{}", "key");
+    awaitBulk(
+        retried,
+        createIndexItem("live", "b", "{}", "key"),
+        createIndexItem("first", "c", "{}", "key"));
+    cluster.createIndex("second", 2);
+    switchAlias("second");
+    cluster.await(cluster.getProcess(0).getMetadata().submit(new ForgetSwitches(), TIMEOUT));
+    migrateIndices();
+
+    assertThat(
+            awaitBulk(
+                retried,
+                createIndexItem("live", "b", "{ }", "key"),
+                createIndexItem("live", "c", "{}", "key"),
+                createIndexItem("live", "d", "{}", "key")))
+        .map(TestDocuments::getStatus)
+        .containsExactly(422, 200, 200, 200);
   }
 
   @Test

@@ -3,8 +3,10 @@ package io.cedarline.writecoordination;
 import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
 import static io.cedarline.cluster.simulation.TestDocuments.getStatus;
+import static io.cedarline.cluster.simulation.TestDocuments.write;
 import static io.cedarline.cluster.simulation.TestDocuments.writeBulk;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.SimulatedCluster;
@@ -13,8 +15,16 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.metadata.group.RaiseFeatureLevel;
 import io.cedarline.metadata.index.AliasAction;
+import io.cedarline.metadata.state.WriteHistory.FormerIndex;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The outcomes of feature level 2 answer retries alike before and after the raise to level 3. */
 class OutcomeLevelTest {
@@ -32,15 +42,90 @@ class OutcomeLevelTest {
     node.start();
   }
 
-  @Test
-  void retriesAndAmbiguousKeysKeepTheirAnswersAcrossTheRaise() {
+  @BeforeEach
+  void formClusterAtTheSecondLevel() {
     restartNode(cluster.addNode(null), new LevelRange(FeatureLevel.SECOND, FeatureLevel.SECOND));
     cluster.awaitStartup();
     cluster.await(cluster.getProcess(0).bootstrap(List.of()));
     cluster.awaitAllNodes();
+  }
+
+  private void upgradeNode() {
     restartNode(cluster.getNode(0), LevelRange.SUPPORTED);
     cluster.awaitAllNodes();
-    cluster.awaitStatus(HealthStatus.GREEN);
+    cluster.awaitStatus(
+        cluster.getState().indices().isEmpty() ? HealthStatus.GREEN : HealthStatus.YELLOW);
+  }
+
+  private CompletableFuture<Boolean> deleteFirstIndex() {
+    return cluster.getProcess(0).getIndices().deleteIndicesAfterKeyCheck("first", false, TIMEOUT);
+  }
+
+  @Test
+  void switchesAreDatedForTheEarlierReleaseUntilTheRaise() {
+    upgradeNode();
+    createWriteIndex("first");
+    createWriteIndex("second");
+    cluster.getNode(0).getRuntime().shiftWallClock(Duration.ofSeconds(-30));
+    createWriteIndex("third");
+    cluster.await(
+        cluster
+            .getProcess(0)
+            .getMetadata()
+            .submit(new RaiseFeatureLevel(FeatureLevel.THIRD), TIMEOUT));
+    createWriteIndex("fourth");
+
+    List<FormerIndex> formerIndices = cluster.getState().getWriteHistory("live").formerIndices();
+
+    long firstMillis = formerIndices.getLast().switchMillis();
+    assertThat(firstMillis).isPositive();
+    assertThat(formerIndices)
+        .map(FormerIndex::switchMillis)
+        .containsExactly(0L, firstMillis + 1, firstMillis);
+  }
+
+  @Test
+  void directWriteBeforeTheFirstSwitchIsNoAttemptThroughTheAlias() {
+    upgradeNode();
+    createWriteIndex("first");
+    awaitWrite("first", "a", "{}");
+    createWriteIndex("second");
+
+    assertThat(getStatus(awaitWrite("live", "a", "{}"))).isEqualTo(422);
+  }
+
+  @Test
+  void deletionIsRefusedWhileAVoterLacksTheThirdLevel() {
+    createWriteIndex("first");
+
+    assertThatThrownBy(() -> cluster.await(deleteFirstIndex()))
+        .hasMessageContainingAll("[n0] run release 0.3.0", "discard_idempotency_keys=true");
+
+    upgradeNode();
+    assertThat(cluster.await(deleteFirstIndex())).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"live, true", "first, false"})
+  void keyOfAFastClockIsRefusedAfterTheDeletion(String name, boolean switchesAlias) {
+    upgradeNode();
+    createWriteIndex("first");
+    long keyMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis() + 30_000;
+    String key = IdempotencyKey.generate(keyMillis, new SplittableRandom(1)).text();
+    WriteItem item = createIndexItem(name, "a", "{}", key);
+    assertThat(getStatus(cluster.await(write(cluster.getProcess(0), item)))).isEqualTo(200);
+    if (switchesAlias) {
+      createWriteIndex("second");
+    }
+
+    cluster.await(deleteFirstIndex());
+
+    assertThat(getStatus(cluster.await(write(cluster.getProcess(0), item)))).isEqualTo(422);
+  }
+
+  @Test
+  void retriesAndAmbiguousKeysKeepTheirAnswersAcrossTheRaise() {
+    upgradeNode();
     createWriteIndex("first");
     WriteResult aliased = awaitWrite("live", "a", "{}");
     createWriteIndex("second");

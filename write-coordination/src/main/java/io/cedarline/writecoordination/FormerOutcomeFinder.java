@@ -42,7 +42,9 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
 
     @Override
     public void complete(Optional<WriteOutcome> response, boolean uncertain) {
-      if (response.orElse(null) instanceof WriteOutcome.Refused refused
+      if (location.isUnlisted()) {
+        response.ifPresent(this::completeFromUnlistedIndex);
+      } else if (response.orElse(null) instanceof WriteOutcome.Refused refused
           && refused.type().equals(StoredOutcomes.KEY_EXPIRED)) {
         // Another location may still hold the outcome.
         write.raiseKeyTimeFloor(location.keyTimeBound());
@@ -52,6 +54,27 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
       } else {
         response.ifPresent(
             outcome -> write.completeFromFormerIndex(outcome, location.indexName(), mutation));
+      }
+    }
+
+    /** An outcome of another name or of another request is no attempt of this write. */
+    private void completeFromUnlistedIndex(WriteOutcome outcome) {
+      if (outcome instanceof WriteOutcome.Refused refused) {
+        if (!refused.type().equals(StoredOutcomes.KEY_EXPIRED)
+            && !refused.type().equals(StoredOutcomes.KEY_AMBIGUOUS)) {
+          write.complete(refused, false);
+        }
+      } else if (!(outcome instanceof WriteOutcome.Failed failed
+          && failed.type().equals(StoredOutcomes.KEY_REUSED))) {
+        write.recordAmbiguity(
+            new WriteOutcome.Refused(
+                StoredOutcomes.KEY_AMBIGUOUS,
+                "[%s]: idempotency key [%s] has an outcome in index [%s], which may have been the write index of [%s] at feature level 1. Send a retry to that index, and a new write with a new key"
+                    .formatted(
+                        mutation.documentId(),
+                        mutation.key().text(),
+                        location.indexName(),
+                        write.getItem().index())));
       }
     }
 

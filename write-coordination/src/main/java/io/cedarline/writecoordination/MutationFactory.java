@@ -7,6 +7,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.WriteHistory.FormerIndex;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.Fingerprint;
@@ -265,6 +266,7 @@ final class MutationFactory {
         locations.add(
             new OutcomeLocation(index.uuid(), index.name(), IdDerivation.CURRENT, keyTimeBound, 0));
       }
+      addUnlistedLocations(locations, target);
       if (includesOwn && target.refusal() == null) {
         locations.add(
             new OutcomeLocation(
@@ -275,6 +277,21 @@ final class MutationFactory {
                 0));
       }
       return locations;
+    }
+
+    /** A key time floor refuses a dated key instead, unless 0.3.0 has raised the level from 1. */
+    private void addUnlistedLocations(List<OutcomeLocation> locations, WriteTarget target) {
+      boolean hasFloor =
+          target.legacyKeyTimeFloor() > 0
+              || (target.index().restoreSource() != null && target.history().keyTimeFloor() > 0);
+      if (target.unlistedIndices().isEmpty() || (hasFloor && key.findIssueTime().isPresent())) {
+        return;
+      }
+      IdDerivation derivation =
+          hasOwnKeyWithoutId() ? IdDerivation.LEGACY_FIRST_OCCURRENCE : IdDerivation.CURRENT;
+      for (IndexMetadata index : target.unlistedIndices()) {
+        locations.add(new OutcomeLocation(index.uuid(), index.name(), derivation, 0, 0, true));
+      }
     }
 
     private void addLegacyLocations(
@@ -328,9 +345,9 @@ final class MutationFactory {
                   target.history().keyTimeFloor(),
                   mayMissLegacyOutcome ? target.legacyKeyTimeFloor() : 0));
       Fingerprint recorded =
-          target.recordsName() && !key.generated()
-              ? createNamedFingerprint(target, false)
-              : fingerprint;
+          key.generated()
+              ? fingerprint
+              : createNamedFingerprint(target, false, target.latestSwitchMillis());
       return createMutation(target.index().name(), IdDerivation.CURRENT, recorded, resolution);
     }
 
@@ -356,13 +373,15 @@ final class MutationFactory {
     /** Returns what an earlier request sent for this item, if it went to {@code location}. */
     ClientMutation createLookup(
         WriteTarget target, OutcomeLocation location, NameResolution resolution) {
-      Fingerprint compared = createNamedFingerprint(target, true);
+      Fingerprint compared =
+          createNamedFingerprint(target, true, target.getSwitchMillis(location.indexUuid()));
       return createMutation(location.indexName(), location.derivation(), compared, resolution);
     }
 
-    private Fingerprint createNamedFingerprint(WriteTarget target, boolean isLookup) {
+    private Fingerprint createNamedFingerprint(
+        WriteTarget target, boolean isLookup, long switchMillis) {
       if (target.featureLevel() < FeatureLevel.THIRD) {
-        return fingerprint.withShortName(item.index(), isLookup);
+        return fingerprint.withShortName(item.index(), isLookup, switchMillis);
       }
       Fingerprint named = fingerprint.withName(item.index());
       return usesBulkKey(item) ? named.withBulkDigest(bulkDigest) : named;

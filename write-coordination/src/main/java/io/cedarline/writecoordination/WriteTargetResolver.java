@@ -243,12 +243,38 @@ final class WriteTargetResolver {
                         : state.getWriteHistory(WriteHistory.UPGRADE_NAME).keyTimeFloor())
             .max()
             .orElse(0),
+        listUnlistedIndices(state, name, index),
         state.featureLevel() >= FeatureLevel.THIRD
-            || state.writeHistories().values().stream()
-                .anyMatch(history -> history.hasFormerIndex(index.uuid())),
+            ? 0
+            : state.writeHistories().values().stream()
+                .flatMapToLong(history -> history.findSwitchMillis(index.uuid()).stream())
+                .max()
+                .orElse(0),
         settings.isIdempotencyRequired(),
         settings.getReplicaCount() + 1,
         refusal);
+  }
+
+  /**
+   * Release 0.1.0 and the backups of feature level 1 recorded no switch of an alias. The restore of
+   * such a backup gives the alias a floor.
+   */
+  private static List<IndexMetadata> listUnlistedIndices(
+      ClusterState state, String name, IndexMetadata writeIndex) {
+    if (writeIndex.legacyIds() == null || !state.aliases().containsKey(name)) {
+      return List.of();
+    }
+    WriteHistory history = state.getWriteHistory(name);
+    if (writeIndex.restoreSource() != null
+        && history.keyTimeFloor() == 0
+        && state.getWriteHistory(WriteHistory.UPGRADE_NAME).keyTimeFloor() == 0) {
+      return List.of();
+    }
+    return state.indices().values().stream()
+        .filter(index -> index.legacyIds() != null && !index.restoring())
+        .filter(index -> !index.uuid().equals(writeIndex.uuid()) && !writeIndex.supersedes(index))
+        .filter(index -> !history.hasFormerIndex(index.uuid()))
+        .toList();
   }
 
   private static List<IndexMetadata> listLegacyIndices(

@@ -76,15 +76,18 @@ public record RestoreReferences(
     current.formerIndices().forEach(former -> formerIndices.put(former.uuid(), former));
     for (WriteHistory.FormerIndex former : restored.formerIndices()) {
       for (UUID uuid : listOutcomeHolders(state, former)) {
-        formerIndices.putIfAbsent(
+        formerIndices.merge(
             uuid,
             new WriteHistory.FormerIndex(
-                uuid, former.name(), former.fencedMillis(), 0, state.version() + 1));
+                    uuid, former.name(), former.fencedMillis(), 0, state.version() + 1)
+                .withSwitchMillis(former.switchMillis()),
+            (listed, added) ->
+                listed.withSwitchMillis(Math.max(listed.switchMillis(), added.switchMillis())));
       }
     }
-    return new WriteHistory(
-        List.copyOf(formerIndices.values()),
-        Math.max(current.keyTimeFloor(), restored.keyTimeFloor()));
+    return current
+        .withFormerIndices(List.copyOf(formerIndices.values()))
+        .raiseOtherKeyTimeFloor(restored.keyTimeFloor());
   }
 
   /**

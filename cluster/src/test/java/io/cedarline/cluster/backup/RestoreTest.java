@@ -33,6 +33,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that overlap an unfinished restore. */
 class RestoreTest {
@@ -93,35 +95,85 @@ class RestoreTest {
         .containsExactly(former);
   }
 
-  @Test
-  void restoreOfADeletedIndexAcceptsKeysFromBeforeTheDeletion() {
-    cluster.createIndex("listings", 1);
+  /** Begins the restore of a backup of {@code source} as {@code listings}. */
+  private UUID beginRestoreOf(UUID source) {
+    RestoreSpec spec =
+        new RestoreSpec(
+            "listings",
+            new RestoreSpec.Definition("{}", "{}"),
+            List.of(),
+            0,
+            0,
+            0,
+            null,
+            new IndexMetadata.RestoreSource(source, source, 0));
+    return cluster.await(node.getBackups().beginRestore(spec));
+  }
+
+  private int sendWrite(WriteItem item) {
+    return TestDocuments.getStatus(cluster.await(TestDocuments.write(node, item)));
+  }
+
+  /** Saves a write whose key is dated {@code clockOffset} ahead, and deletes its index. */
+  private WriteItem writeAndDeleteIndex(Duration clockOffset) {
     long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
-    String key = IdempotencyKey.generate(nowMillis, new SplittableRandom(1)).text();
-    cluster.runFor(Duration.ofSeconds(1));
-    cluster.await(node.getIndices().deleteIndices("listings", false, SimulatedCluster.TIMEOUT));
-    cluster.await(node.getBackups().finishRestore(beginRestore("first")));
-
+    String key =
+        IdempotencyKey.generate(nowMillis + clockOffset.toMillis(), new SplittableRandom(1)).text();
     WriteItem item = TestDocuments.createIndexItem("listings", "a", "{}", key);
+    assertThat(sendWrite(item)).isEqualTo(200);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.await(node.getIndices().deleteIndices("listings", false, TIMEOUT));
+    return item;
+  }
 
-    assertThat(TestDocuments.getStatus(cluster.await(TestDocuments.write(node, item))))
-        .isEqualTo(200);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreOfADeletedIndexAcceptsKeysFromBeforeTheDeletion(boolean followsAbandonedRestore) {
+    UUID source = cluster.createIndex("listings", 1).uuid();
+    WriteItem item = writeAndDeleteIndex(Duration.ZERO);
+    if (followsAbandonedRestore) {
+      beginRestoreOf(source);
+      cluster.await(node.getIndices().deleteIndices("listings", false, TIMEOUT));
+    }
+
+    cluster.await(node.getBackups().finishRestore(beginRestoreOf(source)));
+
+    assertThat(sendWrite(item)).isEqualTo(200);
   }
 
   @Test
-  void abandonedRestoreKeepsRefusingKeysFromBeforeTheDeletion() {
+  void restoreOfAnUnrelatedIndexKeepsRefusingKeysFromBeforeTheDeletion() {
     cluster.createIndex("listings", 1);
-    long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
-    String key = IdempotencyKey.generate(nowMillis, new SplittableRandom(1)).text();
-    WriteItem item = TestDocuments.createIndexItem("listings", "a", "{}", key);
-    cluster.await(TestDocuments.write(node, item));
-    cluster.await(node.getIndices().deleteIndices("listings", false, TIMEOUT));
-    beginRestore("first");
+    WriteItem item = writeAndDeleteIndex(Duration.ZERO);
+
+    cluster.await(node.getBackups().finishRestore(beginRestoreOf(new UUID(1, 1))));
+
+    assertThat(sendWrite(item)).isEqualTo(422);
+  }
+
+  @Test
+  void restoreKeepsRefusingTheKeysOfAnEarlierIndexOfItsName() {
+    cluster.createIndex("listings", 1);
+    WriteItem earlierItem = writeAndDeleteIndex(Duration.ZERO);
+    UUID source = cluster.createIndex("listings", 1).uuid();
+    WriteItem lostItem = writeAndDeleteIndex(Duration.ofMillis(1));
+
+    cluster.await(node.getBackups().finishRestore(beginRestoreOf(source)));
+
+    assertThat(sendWrite(earlierItem)).isEqualTo(422);
+    assertThat(sendWrite(lostItem)).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void abandonedRestoreKeepsRefusingKeysFromBeforeTheDeletion(int offsetSeconds) {
+    UUID source = cluster.createIndex("listings", 1).uuid();
+    WriteItem item = writeAndDeleteIndex(Duration.ofSeconds(offsetSeconds));
+    beginRestoreOf(source);
     cluster.await(node.getIndices().deleteIndices("listings", false, TIMEOUT));
     cluster.createIndex("listings", 1);
 
-    assertThat(TestDocuments.getStatus(cluster.await(TestDocuments.write(node, item))))
-        .isEqualTo(422);
+    assertThat(sendWrite(item)).isEqualTo(422);
   }
 
   @Test

@@ -11,7 +11,9 @@ import io.cedarline.metadata.group.RecordKeyTimeBound;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.ClusterStateBuilder;
 import io.cedarline.metadata.state.PendingFence;
+import io.cedarline.metadata.state.WriteHistory;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -79,16 +81,24 @@ public final class FenceCommands {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
       // A name cannot be used again while its deletion is pending, so it has one fence at most.
-      return state.pendingFences().entrySet().stream()
-          .filter(entry -> entry.getValue().indexName().equals(indexName))
-          .findFirst()
-          .map(entry -> new CompleteFence(entry.getKey(), entry.getValue().getVersion()))
-          .orElseThrow(
-              () ->
-                  new CedarlineException(
-                      ErrorType.RESOURCE_NOT_FOUND,
-                      "index [" + indexName + "] has no pending fence"))
-          .apply(state, epochMillis);
+      Map.Entry<UUID, PendingFence> entry =
+          state.pendingFences().entrySet().stream()
+              .filter(each -> each.getValue().indexName().equals(indexName))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new CedarlineException(
+                          ErrorType.RESOURCE_NOT_FOUND,
+                          "index [" + indexName + "] has no pending fence"));
+      // The shards of a deleted index can no longer report the times of their keys.
+      ClusterState bounded =
+          entry.getValue().deletedIndex() == null
+              ? state
+              : new RecordKeyTimeBound(
+                      entry.getKey(), WriteHistory.computeKeyTimeLimit(epochMillis))
+                  .apply(state, epochMillis);
+      return new CompleteFence(entry.getKey(), entry.getValue().getVersion())
+          .apply(bounded, epochMillis);
     }
   }
 
@@ -109,7 +119,9 @@ public final class FenceCommands {
       builder.removeShards(indexUuid);
     } else if (!remaining.isEmpty()) {
       builder.putPendingFence(
-          indexUuid, new PendingFence(fence.indexName(), fence.deletedIndex(), remaining));
+          indexUuid,
+          new PendingFence(
+              fence.indexName(), fence.deletedIndex(), remaining, fence.discardsKeys()));
     }
     return builder.build();
   }

@@ -1,20 +1,15 @@
 package io.cedarline.metadata.fence;
 
-import io.cedarline.common.codec.BinaryReader;
-import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
-import io.cedarline.common.transport.Lane;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.group.RecordKeyTimeBound;
 import io.cedarline.metadata.routing.Deadline;
-import io.cedarline.metadata.routing.ShardResult;
 import io.cedarline.metadata.routing.ShardRouter;
-import io.cedarline.metadata.routing.ShardRpc;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.PendingFence;
@@ -37,12 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class FenceController {
   private static final Logger LOG = LoggerFactory.getLogger(FenceController.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final ShardRpc<Boolean, Long> READ_KEY_TIME_BOUND =
-      new ShardRpc<>(
-          "fence.read_key_time_bound",
-          Lane.WRITE,
-          new Codec<>((_, _) -> {}, _ -> true),
-          new Codec<>((bound, output) -> output.writeVarLong(bound), BinaryReader::readVarLong));
 
   private final Clock clock;
   private final EventLoop loop;
@@ -64,7 +53,7 @@ public final class FenceController {
     this.router = router;
     this.refresher = refresher;
     FenceCommands.registerAll(metadata);
-    router.register(READ_KEY_TIME_BOUND, (replica, _) -> replica.readKeyTimeBound());
+    KeyTimeBounds.registerHandler(router);
   }
 
   /** Starts an attempt for each pending fence of {@code state} that has none. */
@@ -120,13 +109,16 @@ public final class FenceController {
 
   /** A client whose clock is ahead has dated its saved keys later than the fence. */
   private CompletableFuture<?> recordKeyTimeBound(IndexMetadata index, PendingFence fence) {
-    if (metadata.getState().featureLevel() < FeatureLevel.THIRD
+    ClusterState state = metadata.getState();
+    // Level 2 can store the floor of a deletion, but no bound of a former index.
+    boolean canRecord =
+        state.featureLevel() >= FeatureLevel.THIRD
+            || (fence.deletedIndex() != null && KeyTimeBounds.isSupported(state));
+    if (!canRecord
         || fence.changes().stream().noneMatch(change -> change.redirectsWrites(change.name()))) {
       return CompletableFuture.completedFuture(null);
     }
-    return router
-        .callLeaders(index.uuid(), HashRange.ALL, READ_KEY_TIME_BOUND, _ -> true, TIMEOUT)
-        .thenApply(bounds -> bounds.stream().mapToLong(ShardResult::value).max().orElse(0))
+    return KeyTimeBounds.readBound(router, index.uuid(), TIMEOUT)
         .thenCompose(
             bound -> metadata.submit(new RecordKeyTimeBound(index.uuid(), bound), TIMEOUT));
   }

@@ -29,7 +29,10 @@ final class FencePlanner {
   /** By the name of a served index. An empty list raises a fence that nobody awaits. */
   private final Map<String, List<Change>> changesByIndex = new TreeMap<>();
 
-  private FencePlanner(ClusterState before, ClusterState after) {
+  private final boolean discardsKeys;
+
+  private FencePlanner(ClusterState before, ClusterState after, boolean discardsKeys) {
+    this.discardsKeys = discardsKeys;
     this.before = before;
     this.after = after;
     servedIndices = new TreeMap<>(before.indices());
@@ -45,9 +48,11 @@ final class FencePlanner {
    *
    * @param isRequested whether a client requested the command, unlike a controller or a dynamic
    *     mapping
+   * @param discardsKeys that of {@link MetadataCommand#discardsKeys}
    */
-  static ClusterState addFences(ClusterState before, ClusterState after, boolean isRequested) {
-    FencePlanner planner = new FencePlanner(before, after);
+  static ClusterState addFences(
+      ClusterState before, ClusterState after, boolean isRequested, boolean discardsKeys) {
+    FencePlanner planner = new FencePlanner(before, after, discardsKeys);
     before.indices().values().forEach(index -> planner.compareIndex(index, isRequested));
     before.aliases().values().forEach(planner::compareAlias);
     after.aliases().values().forEach(planner::fenceNewMembers);
@@ -154,9 +159,16 @@ final class FencePlanner {
     }
     builder.raiseFence(index.uuid());
     if (!changes.isEmpty()) {
+      PendingFence pending = after.pendingFences().get(index.uuid());
       builder.putPendingFence(
           index.uuid(),
-          new PendingFence(index.name(), deleted ? index : null, mergeWithPending(index, changes)));
+          new PendingFence(
+              index.name(),
+              deleted ? index : null,
+              mergeWithPending(index, changes),
+              (pending != null && pending.deletedIndex() != null)
+                  ? pending.discardsKeys()
+                  : (deleted && discardsKeys)));
     }
   }
 

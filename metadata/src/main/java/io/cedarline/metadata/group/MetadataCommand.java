@@ -23,4 +23,12 @@ public interface MetadataCommand {
    * command with a conflicting target, even of one that changed nothing.
    */
   List<CommandTarget> listTargets(ClusterState state);
+
+  /**
+   * Returns whether the client lets this command forget idempotency keys that no key time floor
+   * covers without blocking a name. Only from feature level 4; below it, they are always forgotten.
+   */
+  default boolean discardsKeys() {
+    return false;
+  }
 }

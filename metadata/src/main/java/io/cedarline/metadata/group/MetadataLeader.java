@@ -261,10 +261,11 @@ final class MetadataLeader {
     long epochMillis = clock.getEpochMillis();
     ClusterState applied = request.command.apply(state, epochMillis);
     ClusterState guarded = new ByQueryGuard(state, applied, isRequested).protectTasks();
-    ClusterState fenced = FencePlanner.addFences(state, guarded, isRequested);
+    boolean discardsKeys = request.command.discardsKeys();
+    ClusterState fenced = FencePlanner.addFences(state, guarded, isRequested, discardsKeys);
     DefinitionBudget.LOCAL.checkGrowth(state, fenced);
     checkFieldTypes(state, fenced);
-    return new WriteHistoryPlanner(state, fenced, epochMillis).updateHistories();
+    return new WriteHistoryPlanner(state, fenced, epochMillis, discardsKeys).updateHistories();
   }
 
   /** Covers every command that stores a definition: creation, mapping update, rollover, restore. */

@@ -1,11 +1,13 @@
 package io.cedarline.metadata.group;
 
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.state.Alias;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.ClusterStateBuilder;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.PendingFence;
 import io.cedarline.metadata.state.WriteHistory;
+import io.cedarline.metadata.state.WriteHistory.Deletion;
 import io.cedarline.metadata.state.WriteHistory.FormerIndex;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +19,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives each name's {@link WriteHistory} from the states before and after a command, so that no
  * command can omit a change of a write index.
+ *
+ * @param discardsKeys that of {@link MetadataCommand#discardsKeys}
  */
-record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMillis) {
+record WriteHistoryPlanner(
+    ClusterState before, ClusterState after, long epochMillis, boolean discardsKeys) {
   /** As many as the aliases that the deletion of one index can remove. */
   static final int MAX_UNUSED_NAME_COUNT = 10_000;
 
@@ -37,6 +44,13 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
     before.indices().keySet().stream()
         .filter(name -> !after.indices().containsKey(name))
         .forEach(names::add);
+    names.removeAll(Set.of(WriteHistory.UPGRADE_NAME, WriteHistory.UNLISTED_NAME));
+    long unlistedFloor = after.getWriteHistory(WriteHistory.UNLISTED_NAME).keyTimeFloor();
+    if (unlistedFloor > 0) {
+      Stream.concat(after.indices().keySet().stream(), after.aliases().keySet().stream())
+          .filter(name -> !before.containsName(name))
+          .forEach(names::add);
+    }
     if (names.isEmpty()) {
       return after;
     }
@@ -45,53 +59,160 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
             .collect(Collectors.toMap(IndexMetadata::uuid, index -> index));
     ClusterStateBuilder builder = after.toBuilder();
     Map<String, Long> floorsByUnusedName = new TreeMap<>();
+    long switchMillis = before.computeNextSwitchMillis(epochMillis);
     for (String name : names) {
-      WriteHistory history = deriveHistory(name, indicesByUuid);
+      WriteHistory history = deriveHistory(name, indicesByUuid, switchMillis);
+      if (!before.containsName(name) && !before.writeHistories().containsKey(name)) {
+        history = history.raiseOtherKeyTimeFloor(unlistedFloor);
+      }
       builder.putWriteHistory(name, history);
       if (!after.containsName(name) && history.formerIndices().isEmpty()) {
         floorsByUnusedName.put(name, history.keyTimeFloor());
       }
     }
-    floorsByUnusedName.entrySet().stream()
-        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-        .skip(MAX_UNUSED_NAME_COUNT)
-        .forEach(oldest -> builder.putWriteHistory(oldest.getKey(), WriteHistory.EMPTY));
+    dropOldestNames(builder, floorsByUnusedName);
     return builder.build();
   }
 
-  private WriteHistory deriveHistory(String name, Map<UUID, IndexMetadata> indicesByUuid) {
+  private void dropOldestNames(ClusterStateBuilder builder, Map<String, Long> floorsByUnusedName) {
+    WriteHistory unlisted = after.getWriteHistory(WriteHistory.UNLISTED_NAME);
+    for (Map.Entry<String, Long> oldest :
+        floorsByUnusedName.entrySet().stream()
+            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+            .skip(MAX_UNUSED_NAME_COUNT)
+            .toList()) {
+      builder.putWriteHistory(oldest.getKey(), WriteHistory.EMPTY);
+      // One wrong clock must not block every new name.
+      long floor = Math.min(oldest.getValue(), WriteHistory.computeKeyTimeLimit(epochMillis));
+      unlisted = unlisted.raiseOtherKeyTimeFloor(floor);
+      builder.putWriteHistory(WriteHistory.UNLISTED_NAME, unlisted);
+    }
+  }
+
+  private WriteHistory deriveHistory(
+      String name, Map<UUID, IndexMetadata> indicesByUuid, long switchMillis) {
+    WriteHistory stored = after.getWriteHistory(name);
+    WriteHistory history = stored.raiseKeyTimeFloor(completesDeletion(name) ? epochMillis : 0);
+    List<FormerIndex> retained = new ArrayList<>();
+    for (FormerIndex former : listCandidates(name, switchMillis)) {
+      IndexMetadata index = indicesByUuid.get(former.uuid());
+      if (index != null && index.retainsOutcomes(former.ageMillis())) {
+        boolean needsSwitchTime =
+            former.switchMillis() == FormerIndex.UNDATED && !index.restoring();
+        retained.add(needsSwitchTime ? former.withSwitchMillis(switchMillis) : former);
+      } else if (index != null || !wasRestoring(former)) {
+        history = history.raiseOtherKeyTimeFloor(computeKeyTimeFloor(name, former));
+      } else if (!recordsDeletions() && former.name().equals(name)) {
+        // The start of this abandoned restore has ended the floor of the index's own name.
+        history = history.raiseKeyTimeFloor(epochMillis);
+      }
+    }
+    if (!recordsDeletions()
+        && retained.isEmpty()
+        && beginsRestore(name)
+        && !wasAlias(name, stored)) {
+      return new WriteHistory(List.of(), 0, false, hadConsumers(name), null);
+    }
+    long keyTimeFloor = endDeletionFloor(name, history);
+    if (discardsKeys && changesName(name)) {
+      keyTimeFloor = Math.min(keyTimeFloor, WriteHistory.computeKeyTimeLimit(epochMillis));
+    }
+    boolean isRemovedAlias =
+        keyTimeFloor > 0
+            && !after.containsName(name)
+            && wasAlias(name, stored)
+            && !before.indices().containsKey(name);
+    return new WriteHistory(
+        retained,
+        keyTimeFloor,
+        isRemovedAlias,
+        hadConsumers(name),
+        deriveDeletion(name, history, Math.min(keyTimeFloor, stored.keyTimeFloor())));
+  }
+
+  /** Returns the indices that writes to {@code name} have left, the most recent first. */
+  private List<FormerIndex> listCandidates(String name, long switchMillis) {
     long version = before.version() + 1;
-    WriteHistory history = after.getWriteHistory(name);
     List<FormerIndex> candidates = new ArrayList<>();
     findWriteIndex(before, name)
-        .map(index -> new FormerIndex(index.uuid(), index.name(), epochMillis, 0, version))
+        .map(
+            index ->
+                new FormerIndex(index.uuid(), index.name(), epochMillis, 0, version)
+                    .withSwitchMillis(
+                        index.restoring() && switchMillis > 0 ? FormerIndex.UNDATED : switchMillis))
         .ifPresent(candidates::add);
-    for (FormerIndex former : history.formerIndices()) {
+    for (FormerIndex former : after.getWriteHistory(name).formerIndices()) {
       candidates.add(
           wasFencePending(name, former) ? former.withFence(epochMillis, 0, version) : former);
     }
     findWriteIndex(after, name)
         .ifPresent(current -> candidates.removeIf(former -> isReplacedBy(former, current)));
+    return candidates;
+  }
 
-    List<FormerIndex> retained = new ArrayList<>();
-    long keyTimeFloor = Math.max(history.keyTimeFloor(), completesDeletion(name) ? epochMillis : 0);
-    for (FormerIndex former : candidates) {
-      IndexMetadata index = indicesByUuid.get(former.uuid());
-      if (index != null && index.retainsOutcomes(former.ageMillis())) {
-        retained.add(former);
-      } else if (index != null || !wasRestoring(former) || former.name().equals(name)) {
-        // The start of a restore has ended the floor of the index's own name.
-        keyTimeFloor = Math.max(keyTimeFloor, former.computeKeyTimeFloor(epochMillis));
-      }
+  /** Returns the floor that replaces the outcomes of {@code former}. */
+  private long computeKeyTimeFloor(String name, FormerIndex former) {
+    PendingFence fence = after.pendingFences().get(former.uuid());
+    if (fence != null && fence.deletesWriteIndexOf(name)) {
+      // That fence reports the bound, and writes to the name wait for it.
+      return epochMillis;
     }
-    boolean isRemovedAlias =
-        keyTimeFloor > 0
-            && !after.containsName(name)
-            && wasAlias(name, history)
-            && !before.indices().containsKey(name);
-    return retained.isEmpty() && beginsRestore(name) && !wasAlias(name, history)
-        ? new WriteHistory(List.of(), 0, false, hadConsumers(name))
-        : new WriteHistory(retained, keyTimeFloor, isRemovedAlias, hadConsumers(name));
+    long floor = former.computeKeyTimeFloor(epochMillis);
+    // Level 2 stores no bound. Its deletions raise the floor beforehand, if the shards can tell.
+    return after.featureLevel() < FeatureLevel.THIRD
+        ? Math.min(floor, (former.fencedMillis() + epochMillis) / 2)
+        : floor;
+  }
+
+  /** Below level 4, no state tells whether a restore replaces the deleted index of its name. */
+  private boolean recordsDeletions() {
+    return after.featureLevel() >= FeatureLevel.FOURTH;
+  }
+
+  /** {@code earlierFloor} excludes the keys of an index that this command deletes. */
+  private @Nullable Deletion deriveDeletion(String name, WriteHistory history, long earlierFloor) {
+    if (!recordsDeletions() || after.aliases().containsKey(name) || isOpen(after, name)) {
+      return null;
+    }
+    if (!isOpen(before, name)) {
+      return history.deletion();
+    }
+    // A former index of the name that ends with the same command has keys of its own.
+    return before.getWriteHistory(name).formerIndices().equals(listRemaining(name))
+        ? new Deletion(
+            Objects.requireNonNull(before.indices().get(name)).findOriginalUuid(), earlierFloor)
+        : null;
+  }
+
+  private List<FormerIndex> listRemaining(String name) {
+    return before.getWriteHistory(name).formerIndices().stream()
+        .filter(former -> after.findIndex(former.uuid()).isPresent())
+        .toList();
+  }
+
+  /**
+   * Returns the floor of {@code history}, without the keys of a deleted index whose restore is now
+   * open. A write that its backup lacks can then be retried.
+   */
+  private long endDeletionFloor(String name, WriteHistory history) {
+    Deletion deletion = history.deletion();
+    IndexMetadata current = after.indices().get(name);
+    return deletion != null
+            && current != null
+            && !current.restoring()
+            && current.findOriginalUuid().equals(deletion.originalUuid())
+        ? deletion.otherKeyTimeFloor()
+        : history.keyTimeFloor();
+  }
+
+  private static boolean isOpen(ClusterState state, String name) {
+    IndexMetadata index = state.indices().get(name);
+    return index != null && !index.restoring();
+  }
+
+  private boolean changesName(String name) {
+    return !Objects.equals(before.aliases().get(name), after.aliases().get(name))
+        || before.indices().containsKey(name) != after.indices().containsKey(name);
   }
 
   /**
@@ -125,10 +246,6 @@ record WriteHistoryPlanner(ClusterState before, ClusterState after, long epochMi
         || before.aliases().containsKey(name);
   }
 
-  /**
-   * A restore ends the floor of a deleted index, so that a write that its backup lacks can be
-   * retried.
-   */
   private boolean beginsRestore(String name) {
     IndexMetadata current = after.indices().get(name);
     return current != null && current.restoring() && !before.indices().containsKey(name);

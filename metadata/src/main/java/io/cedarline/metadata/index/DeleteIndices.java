@@ -1,5 +1,6 @@
 package io.cedarline.metadata.index;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.feed.ConsumerConfig;
@@ -18,10 +19,17 @@ import java.util.List;
  * Deletes all the indices that {@code expression} names, or none, and fails their tasks. It skips a
  * name whose deletion is pending, because a 404 would claim that the deletion holds.
  */
-public record DeleteIndices(String expression, boolean ignoreUnavailable)
+public record DeleteIndices(
+    String expression,
+    boolean ignoreUnavailable,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean discardsKeys)
     implements MetadataCommand {
 
   static final ErrorType INDEX_IN_USE = new ErrorType(409, "resource_in_use_exception");
+
+  public DeleteIndices(String expression, boolean ignoreUnavailable) {
+    this(expression, ignoreUnavailable, false);
+  }
 
   @Override
   public List<CommandTarget> listTargets(ClusterState state) {

@@ -36,7 +36,8 @@ public interface IndexAdministration {
 
   /**
    * As {@link #deleteIndices}, but also fails with a 409 if a former write index holds undated
-   * idempotency keys, and with a 503 if that cannot be checked.
+   * idempotency keys, and with a 503 if that cannot be checked. It also fails with a 409 if no key
+   * time floor can cover the dated keys of an index.
    */
   CompletableFuture<Boolean> deleteIndicesAfterKeyCheck(
       String expression, boolean ignoreUnavailable, Duration timeout);

@@ -70,7 +70,7 @@ public final class MetadataIndexAdministration implements IndexAdministration {
     this.router = router;
     this.fenceWaiter = fenceWaiter;
     this.refresher = refresher;
-    keyGuard = new UndatedKeyGuard(metadata, router);
+    keyGuard = new UndatedKeyGuard(clock, metadata, router);
     metadata.registerCommand(CreateIndex.class);
     metadata.registerCommand(DeleteIndices.class);
     metadata.registerCommand(ReplaceDefinitions.class);
@@ -181,26 +181,32 @@ public final class MetadataIndexAdministration implements IndexAdministration {
   @Override
   public CompletableFuture<Boolean> deleteIndices(
       String expression, boolean ignoreUnavailable, Duration timeout) {
-    return fenceWaiter.submitFenced(
-        new DeleteIndices(expression, ignoreUnavailable),
-        change -> isDeletionOf(expression, change),
-        Deadline.after(clock, timeout));
+    return submitDeletion(expression, ignoreUnavailable, true, timeout);
   }
 
   @Override
   public CompletableFuture<Boolean> deleteIndicesAfterKeyCheck(
       String expression, boolean ignoreUnavailable, Duration timeout) {
+    return submitDeletion(expression, ignoreUnavailable, false, timeout);
+  }
+
+  private CompletableFuture<Boolean> submitDeletion(
+      String expression, boolean ignoreUnavailable, boolean discardsKeys, Duration timeout) {
     return submitAfterKeyCheck(
-        new DeleteIndices(expression, ignoreUnavailable),
+        discards -> new DeleteIndices(expression, ignoreUnavailable, discards),
+        discardsKeys,
         change -> isDeletionOf(expression, change),
         timeout);
   }
 
   private CompletableFuture<Boolean> submitAfterKeyCheck(
-      MetadataCommand command, Predicate<PendingFence.Change> filter, Duration timeout) {
+      Function<Boolean, MetadataCommand> commandFactory,
+      boolean discardsKeys,
+      Predicate<PendingFence.Change> filter,
+      Duration timeout) {
     Deadline deadline = Deadline.after(clock, timeout);
     return metadata
-        .submitPrepared(keyGuard.checkCommand(command, deadline), timeout)
+        .submitPrepared(keyGuard.checkCommand(commandFactory, discardsKeys, deadline), timeout)
         .thenCompose(_ -> fenceWaiter.awaitFenced(filter, deadline));
   }
 
@@ -328,6 +334,9 @@ public final class MetadataIndexAdministration implements IndexAdministration {
 
   @Override
   public CompletableFuture<Boolean> updateAliases(List<AliasAction> actions, Duration timeout) {
+    if (actions.stream().anyMatch(action -> action.type() == AliasAction.Type.REMOVE_INDEX)) {
+      return submitAliasUpdate(actions, true, timeout);
+    }
     return fenceWaiter.submitFenced(
         new UpdateAliases(actions),
         change -> actions.stream().anyMatch(action -> isChangeOf(action, change)),
@@ -337,8 +346,14 @@ public final class MetadataIndexAdministration implements IndexAdministration {
   @Override
   public CompletableFuture<Boolean> updateAliasesAfterKeyCheck(
       List<AliasAction> actions, Duration timeout) {
+    return submitAliasUpdate(actions, false, timeout);
+  }
+
+  private CompletableFuture<Boolean> submitAliasUpdate(
+      List<AliasAction> actions, boolean discardsKeys, Duration timeout) {
     return submitAfterKeyCheck(
-        new UpdateAliases(actions),
+        discards -> new UpdateAliases(actions, discards),
+        discardsKeys,
         change -> actions.stream().anyMatch(action -> isChangeOf(action, change)),
         timeout);
   }

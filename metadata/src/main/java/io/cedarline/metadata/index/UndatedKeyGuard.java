@@ -6,6 +6,8 @@ import io.cedarline.common.codec.Codec;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.metadata.group.MetadataClient;
@@ -25,11 +27,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Refuses the deletion of a name's former write index while it holds the outcome of a key that is
- * no UUIDv7. No key time floor covers such a key, so its retry would write again. Thread-safe.
+ * no UUIDv7. No key time floor covers such a key, so its retry would write again. {@link
+ * KeyTimeGuard} then checks the dated keys of every deleted index. Thread-safe.
  */
 final class UndatedKeyGuard {
   private static final ShardRpc<TableKey, UndatedKeyScan> SCAN =
@@ -42,25 +46,38 @@ final class UndatedKeyGuard {
   private final MetadataClient metadata;
   private final ShardRouter router;
 
-  UndatedKeyGuard(MetadataClient metadata, ShardRouter router) {
+  private final KeyTimeGuard timeGuard;
+
+  UndatedKeyGuard(Clock clock, MetadataClient metadata, ShardRouter router) {
+    timeGuard = new KeyTimeGuard(clock, metadata, router);
     this.metadata = metadata;
     this.router = router;
     router.register(SCAN, ShardReplica::scanUndatedKeys);
   }
 
-  /** Completes with {@code command}, or fails with a 409, or with a 503 if a shard cannot tell. */
-  CompletableFuture<MetadataCommand> checkCommand(MetadataCommand command, Deadline deadline) {
+  /**
+   * Completes with the command, or fails with a 409, or with a 503 if a shard cannot tell.
+   *
+   * @param commandFactory takes the command's {@link MetadataCommand#discardsKeys}
+   * @param discardsKeys whether nothing is refused
+   */
+  CompletableFuture<MetadataCommand> checkCommand(
+      Function<Boolean, MetadataCommand> commandFactory, boolean discardsKeys, Deadline deadline) {
     CompletableFuture<ClusterState> currentState =
         metadata.isStateCurrent()
             ? completedFuture(metadata.getState())
             : metadata.readLatestState(deadline.getRemaining());
-    return currentState
-        .thenCompose(state -> Futures.collectAll(checkDeletions(state, command, deadline)))
-        .thenApply(_ -> command);
+    return currentState.thenCompose(
+        state -> {
+          MetadataCommand command =
+              commandFactory.apply(discardsKeys && state.featureLevel() >= FeatureLevel.FOURTH);
+          return Futures.collectAll(checkDeletions(state, command, discardsKeys, deadline))
+              .thenApply(_ -> command);
+        });
   }
 
   private List<CompletableFuture<Void>> checkDeletions(
-      ClusterState before, MetadataCommand command, Deadline deadline) {
+      ClusterState before, MetadataCommand command, boolean discardsKeys, Deadline deadline) {
     ClusterState after;
     try {
       after = command.apply(before, 0);
@@ -71,8 +88,13 @@ final class UndatedKeyGuard {
     List<CompletableFuture<Void>> checks = new ArrayList<>();
     for (IndexMetadata index : before.indices().values()) {
       if (!after.indices().containsKey(index.name())) {
-        findFormerName(before, after, index)
-            .ifPresent(name -> checks.add(checkIndex(index, name, deadline)));
+        checks.add(
+            findFormerName(before, after, index)
+                .filter(_ -> !discardsKeys)
+                .map(name -> checkIndex(index, name, deadline))
+                .orElseGet(() -> completedFuture(null))
+                .thenCompose(_ -> timeGuard.prepareDeletion(before, index, discardsKeys, deadline))
+                .thenAccept(_ -> {}));
       }
     }
     return checks;

@@ -2,6 +2,7 @@ package io.cedarline.metadata.index;
 
 import static java.util.Comparator.comparing;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.metadata.group.CommandTarget;
@@ -19,13 +20,19 @@ import java.util.List;
  * Applies alias actions as one change: first index deletions, so that an alias can take over the
  * name, then the rest in order. Only the final result is validated.
  */
-public record UpdateAliases(List<AliasAction> actions) implements MetadataCommand {
+public record UpdateAliases(
+    List<AliasAction> actions, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean discardsKeys)
+    implements MetadataCommand {
   private static final ErrorType ALIASES_NOT_FOUND =
       new ErrorType(404, "aliases_not_found_exception");
   private static final int MAX_ALIAS_COUNT = 10_000;
 
   /** Each action copies the state on the metadata leader's loop. */
   private static final int MAX_ACTION_COUNT = 100;
+
+  public UpdateAliases(List<AliasAction> actions) {
+    this(actions, false);
+  }
 
   @Override
   public List<CommandTarget> listTargets(ClusterState state) {

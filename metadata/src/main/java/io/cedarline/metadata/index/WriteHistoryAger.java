@@ -62,8 +62,7 @@ public final class WriteHistoryAger implements ClusterController {
                 ? former
                 : former.withFence(former.fencedMillis(), ageMillis, nextVersion));
       }
-      return new WriteHistory(
-          aged, history.keyTimeFloor(), history.removedAlias(), history.hadConsumers());
+      return history.withFormerIndices(aged);
     }
   }
 

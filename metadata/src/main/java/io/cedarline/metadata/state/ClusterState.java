@@ -101,6 +101,28 @@ public record ClusterState(
     return writeHistories.getOrDefault(name, WriteHistory.EMPTY);
   }
 
+  /**
+   * Returns the time of a switch at {@code epochMillis}, which exceeds that of every listed switch
+   * even if the clock has stepped back. It is 0 from feature level 3, which no node of 0.3.0
+   * supports.
+   */
+  public long computeNextSwitchMillis(long epochMillis) {
+    return featureLevel >= FeatureLevel.THIRD
+        ? 0
+        : writeHistories.values().stream()
+            .flatMap(history -> history.formerIndices().stream())
+            .mapToLong(former -> former.switchMillis() + 1)
+            .reduce(epochMillis, Math::max);
+  }
+
+  /** Returns the nodes whose release lacks feature {@code level}, as they last reported. */
+  public List<NodeId> listNodesBelowLevel(int level) {
+    return nodes.values().stream()
+        .filter(node -> node.info().release().levels().newest() < level)
+        .map(NodeMetadata::id)
+        .toList();
+  }
+
   /** Returns whether an index or an alias has this name. */
   public boolean containsName(String name) {
     return indices.containsKey(name) || aliases.containsKey(name);

@@ -1,5 +1,6 @@
 package io.cedarline.metadata.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param deletedIndex the last metadata of the index if it is deleted, or else null; its routes and
  *     replicas stay until the fence is complete
  * @param changes not empty
+ * @param discardsKeys whether the deletion may forget keys that are dated too far ahead; only from
+ *     feature level 4
  */
 public record PendingFence(
-    String indexName, @Nullable IndexMetadata deletedIndex, List<Change> changes) {
+    String indexName,
+    @Nullable IndexMetadata deletedIndex,
+    List<Change> changes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean discardsKeys) {
   /** What a change concerns. */
   public enum Type {
     INDEX_DELETION,

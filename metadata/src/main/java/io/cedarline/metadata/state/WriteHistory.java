@@ -1,10 +1,11 @@
 package io.cedarline.metadata.state;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The indices that writes to one name went to before, and that may hold the outcome of a retry.
@@ -15,12 +16,15 @@ import java.util.UUID;
  * @param removedAlias whether the name has a floor, is unused, and was last that of an alias
  * @param hadConsumers whether the name belonged to a deleted index that once had a consumer, so
  *     that a write must not create an index without one
+ * @param deletion the deleted index that last had the name, until another one is open under it;
+ *     only from feature level 4
  */
 public record WriteHistory(
     List<FormerIndex> formerIndices,
     long keyTimeFloor,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removedAlias,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hadConsumers) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hadConsumers,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Deletion deletion) {
   public static final WriteHistory EMPTY = new WriteHistory(List.of(), 0);
 
   /**
@@ -30,30 +34,54 @@ public record WriteHistory(
    */
   public static final String UPGRADE_NAME = "_upgrade";
 
+  /**
+   * No index or alias can have this name. Its {@code keyTimeFloor} is the highest of the unused
+   * names that are no longer listed, and every name that comes into use without a history inherits
+   * it.
+   */
+  public static final String UNLISTED_NAME = "_unlisted";
+
   /** How far a client's clock may be ahead of the metadata leader's when it dates a key. */
   public static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
   /**
+   * The deletion of an index, whose restore must apply the retries of the writes that it lacks.
+   *
+   * @param originalUuid that of {@link IndexMetadata#findOriginalUuid}
+   * @param otherKeyTimeFloor the name's floor without the keys of this index
+   */
+  public record Deletion(UUID originalUuid, long otherKeyTimeFloor) {}
+
+  /**
    * A former write index.
    *
+   * @param switchMillis when the name left it, for the nodes of release 0.3.0; see {@link
+   *     ClusterState#computeNextSwitchMillis}
    * @param fencedMillis the wall-clock time until which it may have accepted writes to the name
    * @param ageMillis the monotonic time that has certainly passed since then
    * @param stateVersion the version that last set {@code ageMillis}
    * @param savedKeyTimeBound above the time of every key that the index had saved at the fence, or
    *     0 if unknown: below feature level 3, after a restore, and after an override
    */
-  @JsonIgnoreProperties("switchMillis") // Stored by 0.3.0.
   public record FormerIndex(
       UUID uuid,
       String name,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long switchMillis,
       long fencedMillis,
       long ageMillis,
       long stateVersion,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long savedKeyTimeBound) {
+    /** The switch time of a restoring index, until a backup or its opening supplies one. */
+    public static final long UNDATED = -1;
 
     public FormerIndex(
         UUID uuid, String name, long fencedMillis, long ageMillis, long stateVersion) {
-      this(uuid, name, fencedMillis, ageMillis, stateVersion, 0);
+      this(uuid, name, 0, fencedMillis, ageMillis, stateVersion, 0);
+    }
+
+    public FormerIndex withSwitchMillis(long newSwitchMillis) {
+      return new FormerIndex(
+          uuid, name, newSwitchMillis, fencedMillis, ageMillis, stateVersion, savedKeyTimeBound);
     }
 
     /** Returns a time above that of every dated key that the index got through the name. */
@@ -62,21 +90,36 @@ public record WriteHistory(
     }
 
     public FormerIndex withFence(long fencedMillis, long ageMillis, long stateVersion) {
-      return new FormerIndex(uuid, name, fencedMillis, ageMillis, stateVersion, savedKeyTimeBound);
+      return new FormerIndex(
+          uuid, name, switchMillis, fencedMillis, ageMillis, stateVersion, savedKeyTimeBound);
     }
 
     private FormerIndex raiseSavedKeyTimeBound(long bound) {
       return new FormerIndex(
-          uuid, name, fencedMillis, ageMillis, stateVersion, Math.max(savedKeyTimeBound, bound));
+          uuid,
+          name,
+          switchMillis,
+          fencedMillis,
+          ageMillis,
+          stateVersion,
+          Math.max(savedKeyTimeBound, bound));
     }
 
-    /** Returns the key time floor that replaces this index's outcomes at {@code epochMillis}. */
+    /**
+     * Returns the key time floor that replaces this index's outcomes at {@code epochMillis}. It
+     * omits keys that are still too far ahead: they are discarded, or have outlasted their
+     * retention.
+     */
     public long computeKeyTimeFloor(long epochMillis) {
-      // Soon after a switch, the midpoint tolerates fast and slow client clocks equally.
-      return savedKeyTimeBound == 0
-          ? Math.min(getKeyTimeBound(), (fencedMillis + epochMillis) / 2)
+      return savedKeyTimeBound == 0 || savedKeyTimeBound > computeKeyTimeLimit(epochMillis)
+          ? getKeyTimeBound()
           : Math.max(savedKeyTimeBound, fencedMillis);
     }
+  }
+
+  /** Returns the highest floor that a clock within {@link #MAX_CLOCK_SKEW} can cause. */
+  public static long computeKeyTimeLimit(long epochMillis) {
+    return epochMillis + MAX_CLOCK_SKEW.toMillis();
   }
 
   public WriteHistory {
@@ -84,27 +127,54 @@ public record WriteHistory(
   }
 
   public WriteHistory(List<FormerIndex> formerIndices, long keyTimeFloor) {
-    this(formerIndices, keyTimeFloor, false, false);
+    this(formerIndices, keyTimeFloor, false, false, null);
   }
 
+  public WriteHistory withFormerIndices(List<FormerIndex> indices) {
+    return new WriteHistory(indices, keyTimeFloor, removedAlias, hadConsumers, deletion);
+  }
+
+  /** Raises the floor for the keys of the index whose deletion is pending. */
   public WriteHistory raiseKeyTimeFloor(long floor) {
     return new WriteHistory(
-        formerIndices, Math.max(keyTimeFloor, floor), removedAlias, hadConsumers);
+        formerIndices, Math.max(keyTimeFloor, floor), removedAlias, hadConsumers, deletion);
+  }
+
+  /** Raises the floor for the keys of any other index than that of {@link #deletion}. */
+  public WriteHistory raiseOtherKeyTimeFloor(long floor) {
+    return new WriteHistory(
+        formerIndices,
+        Math.max(keyTimeFloor, floor),
+        removedAlias,
+        hadConsumers,
+        deletion == null
+            ? null
+            : new Deletion(deletion.originalUuid, Math.max(deletion.otherKeyTimeFloor, floor)));
   }
 
   public WriteHistory raiseSavedKeyTimeBound(UUID indexUuid, long bound) {
-    return new WriteHistory(
+    return withFormerIndices(
         formerIndices.stream()
             .map(
                 former ->
                     former.uuid.equals(indexUuid) ? former.raiseSavedKeyTimeBound(bound) : former)
-            .toList(),
-        keyTimeFloor,
-        removedAlias,
-        hadConsumers);
+            .toList());
   }
 
   public boolean hasFormerIndex(UUID indexUuid) {
     return formerIndices.stream().anyMatch(former -> former.uuid().equals(indexUuid));
+  }
+
+  /** Returns whether {@code indexUuid} is that of a former index without a saved key time bound. */
+  public boolean lacksSavedKeyTimeBound(UUID indexUuid) {
+    return formerIndices.stream()
+        .anyMatch(former -> former.uuid.equals(indexUuid) && former.savedKeyTimeBound == 0);
+  }
+
+  public OptionalLong findSwitchMillis(UUID indexUuid) {
+    return formerIndices.stream()
+        .filter(former -> former.uuid.equals(indexUuid))
+        .mapToLong(FormerIndex::switchMillis)
+        .max();
   }
 }

@@ -82,7 +82,8 @@ final class BackupJson {
                 // one.
                 if (alias != null && alias.getWriteIndexNames().contains(index.name())) {
                   writeIndices.addFirst(
-                      new WriteHistory.FormerIndex(index.uuid(), index.name(), epochMillis, 0, 0));
+                      new WriteHistory.FormerIndex(index.uuid(), index.name(), epochMillis, 0, 0)
+                          .withSwitchMillis(state.computeNextSwitchMillis(epochMillis)));
                 }
                 rendered.set(
                     name,
@@ -105,11 +106,15 @@ final class BackupJson {
     ObjectNode body = Json.MAPPER.createObjectNode().put("key_time_floor", history.keyTimeFloor());
     ArrayNode formerIndices = body.putArray("former_indices");
     for (WriteHistory.FormerIndex former : history.formerIndices()) {
-      formerIndices
-          .addObject()
-          .put("uuid", former.uuid().toString())
-          .put("name", former.name())
-          .put("fenced_millis", former.fencedMillis());
+      ObjectNode entry =
+          formerIndices
+              .addObject()
+              .put("uuid", former.uuid().toString())
+              .put("name", former.name())
+              .put("fenced_millis", former.fencedMillis());
+      if (former.switchMillis() > 0) {
+        entry.put("switch_millis", former.switchMillis());
+      }
     }
     return body;
   }
@@ -238,8 +243,7 @@ final class BackupJson {
 
   private static WriteHistory.FormerIndex parseFormerIndex(JsonNode body) {
     JsonOptions options = new JsonOptions("former_indices", body);
-    // Backups by 0.3.0 have this field.
-    options.find("switch_millis", JsonNode::asLong);
+    long switchMillis = body.has("switch_millis") ? readPosition(options, "switch_millis") : 0;
     WriteHistory.FormerIndex former =
         new WriteHistory.FormerIndex(
             parseUuid(options.requireString("uuid")),
@@ -248,7 +252,7 @@ final class BackupJson {
             0,
             0);
     options.rejectUnreadKeys();
-    return former;
+    return former.withSwitchMillis(switchMillis);
   }
 
   private static RestoreReferences.ConsumerRequest parseConsumer(JsonNode body) {

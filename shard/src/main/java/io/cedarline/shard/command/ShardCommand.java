@@ -170,8 +170,10 @@ public sealed interface ShardCommand {
         output.writeList(set.consumers, ConsumerRegistration::write);
       }
       case Acknowledge acknowledge -> acknowledge.writeFields(output.writeByte(3));
-      case SetCursorLimit set ->
-          set.limit.write(output.writeByte(14).writeUuid(set.consumerUuid), false);
+      case SetCursorLimit set -> {
+        boolean isLong = set.limit.hasSecondLevelFields();
+        set.limit.write(output.writeByte(isLong ? 21 : 14).writeUuid(set.consumerUuid), isLong);
+      }
       case RewindConsumer rewind -> {
         output.writeByte(22).writeUuid(rewind.consumerUuid).writeVarLong(rewind.position);
         rewind.limit.write(output, true);

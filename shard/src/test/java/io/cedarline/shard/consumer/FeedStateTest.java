@@ -41,7 +41,9 @@ class FeedStateTest {
     createPositions(17).write(output.writeVarLong(1).writeUuid(new UUID(1, 1)));
     BinaryReader input = new BinaryReader(output.writeVarLong(10).writeVarLong(7).toByteArray());
 
-    assertThat(CursorLimit.read(input, true)).isEqualTo(new CursorLimit(3, 10));
+    var refused = new CursorLimit.RefusedCursor(new UUID(1, 1), createPositions(17), 10);
+    assertThat(CursorLimit.read(input, true))
+        .isEqualTo(new CursorLimit(3, 10, List.of(refused), 7));
     input.expectEnd();
   }
 }
