@@ -228,7 +228,7 @@ final class WriteTargetResolver {
         index,
         state.version(),
         state.featureLevel(),
-        state.getWriteHistory(name),
+        getUsableHistory(state, name),
         legacyIndices.stream()
             .map(IndexMetadata::uuid)
             .distinct()
@@ -253,6 +253,18 @@ final class WriteTargetResolver {
         settings.isIdempotencyRequired(),
         settings.getReplicaCount() + 1,
         refusal);
+  }
+
+  /** A former write index whose restore is unfinished may lack any outcome, like a deleted one. */
+  private static WriteHistory getUsableHistory(ClusterState state, String name) {
+    WriteHistory history = state.getWriteHistory(name);
+    for (WriteHistory.FormerIndex former : history.formerIndices()) {
+      IndexMetadata index = state.indices().get(former.name());
+      if (index != null && index.restoring() && index.uuid().equals(former.uuid())) {
+        history = history.raiseKeyTimeFloor(former.computeKeyTimeFloor(former.fencedMillis()));
+      }
+    }
+    return history;
   }
 
   /**

@@ -80,7 +80,8 @@ public record RestoreReferences(
             uuid,
             new WriteHistory.FormerIndex(
                     uuid, former.name(), former.fencedMillis(), 0, state.version() + 1)
-                .withSwitchMillis(former.switchMillis()),
+                .withSwitchMillis(former.switchMillis())
+                .raiseSavedKeyTimeBound(former.savedKeyTimeBound()),
             (listed, added) ->
                 listed.withSwitchMillis(Math.max(listed.switchMillis(), added.switchMillis())));
       }

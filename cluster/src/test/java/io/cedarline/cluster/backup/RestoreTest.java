@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -206,6 +207,62 @@ class RestoreTest {
 
     assertThat(TestDocuments.getStatus(cluster.await(TestDocuments.write(node, item))))
         .isEqualTo(200);
+  }
+
+  private void restoreHistory(UUID indexUuid, String formerName, long fencedMillis) {
+    WriteHistory history =
+        new WriteHistory(
+            List.of(new WriteHistory.FormerIndex(new UUID(1, 1), formerName, fencedMillis, 0, 0)),
+            0);
+    cluster.await(
+        node.getBackups()
+            .restoreReferences(
+                new RestoreReferences(indexUuid, Map.of("live", history), List.of())));
+  }
+
+  @Test
+  void unfinishedFormerIndexCountsAsDeleted() {
+    cluster.runFor(Duration.ofMinutes(2));
+    long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
+    long switchMillis = nowMillis - 90_000;
+    beginRestoreOf(new UUID(1, 1));
+    UUID current = restoreNewWriteIndex();
+    restoreHistory(current, "listings", switchMillis);
+    cluster.await(node.getBackups().finishRestore(current));
+    List<WriteItem> items =
+        LongStream.of(switchMillis - 1, nowMillis)
+            .mapToObj(millis -> IdempotencyKey.generate(millis, new SplittableRandom(1)).text())
+            .map(key -> TestDocuments.createIndexItem("live", "a", "{}", key))
+            .toList();
+
+    assertThat(items).map(this::sendWrite).containsExactly(422, 200);
+
+    cluster.await(node.getIndices().deleteIndices("listings", false, TIMEOUT));
+    assertThat(items).map(this::sendWrite).containsExactly(422, 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void restoredFormerIndexOfTheSameOriginalStaysListed(long backupMillis) {
+    UUID original = new UUID(1, 1);
+    UUID former = beginRestoreOf(original);
+    cluster.runFor(Duration.ofSeconds(1));
+    RestoreSpec spec =
+        new RestoreSpec(
+            "current",
+            new RestoreSpec.Definition("{}", "{}"),
+            List.of(new AliasAction(AliasAction.Type.ADD, "current", "live", true, false)),
+            0,
+            0,
+            0,
+            null,
+            new IndexMetadata.RestoreSource(new UUID(2, 2), original, backupMillis));
+    UUID current = cluster.await(node.getBackups().beginRestore(spec));
+
+    restoreHistory(current, "listings", 0);
+
+    assertThat(node.getMetadata().getState().getWriteHistory("live").hasFormerIndex(former))
+        .isTrue();
   }
 
   private UUID restoreNewWriteIndex() {

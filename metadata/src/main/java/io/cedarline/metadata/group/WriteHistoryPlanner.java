@@ -100,7 +100,7 @@ record WriteHistoryPlanner(
         boolean needsSwitchTime =
             former.switchMillis() == FormerIndex.UNDATED && !index.restoring();
         retained.add(needsSwitchTime ? former.withSwitchMillis(switchMillis) : former);
-      } else if (index != null || !wasRestoring(former)) {
+      } else if (index != null || !heldNoOutcomes(name, former)) {
         history = history.raiseOtherKeyTimeFloor(computeKeyTimeFloor(name, former));
       } else if (!recordsDeletions() && former.name().equals(name)) {
         // The start of this abandoned restore has ended the floor of the index's own name.
@@ -146,7 +146,7 @@ record WriteHistoryPlanner(
           wasFencePending(name, former) ? former.withFence(epochMillis, 0, version) : former);
     }
     findWriteIndex(after, name)
-        .ifPresent(current -> candidates.removeIf(former -> isReplacedBy(former, current)));
+        .ifPresent(current -> candidates.removeIf(former -> isReplacedBy(name, former, current)));
     return candidates;
   }
 
@@ -271,16 +271,25 @@ record WriteHistoryPlanner(
 
   /**
    * A restore has the outcomes of the writes that it keeps, and must apply a retry of any other.
+   * That is decided when {@code name} moves to it, so the former indices that its backup lists
+   * remain.
    */
-  private boolean isReplacedBy(FormerIndex former, IndexMetadata current) {
+  private boolean isReplacedBy(String name, FormerIndex former, IndexMetadata current) {
     return former.uuid().equals(current.uuid())
         || (current.restoreSource() != null
+            && findWriteIndex(before, name)
+                .filter(index -> index.uuid().equals(current.uuid()))
+                .isEmpty()
             && before.findIndex(former.uuid()).filter(current::supersedes).isPresent());
   }
 
-  /** An unfinished restore has accepted no write. */
-  private boolean wasRestoring(FormerIndex former) {
-    return before.findIndex(former.uuid()).filter(IndexMetadata::restoring).isPresent();
+  /**
+   * An unfinished restore has accepted no write. But if {@code name} is open without it, it was to
+   * supply the outcomes of a former write index in the backup.
+   */
+  private boolean heldNoOutcomes(String name, FormerIndex former) {
+    return before.findIndex(former.uuid()).filter(IndexMetadata::restoring).isPresent()
+        && findWriteIndex(before, name).filter(index -> !index.restoring()).isEmpty();
   }
 
   private boolean wasFencePending(String name, FormerIndex former) {

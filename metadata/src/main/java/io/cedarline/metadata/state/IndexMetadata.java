@@ -59,7 +59,12 @@ public record IndexMetadata(
    *
    * @param originalUuid the first index in the chain of restores that led to {@code indexUuid}
    */
-  public record RestoreSource(UUID indexUuid, UUID originalUuid, long backupMillis) {}
+  public record RestoreSource(UUID indexUuid, UUID originalUuid, long backupMillis) {
+    /** Two indices of one backup are created in the order of their names, which means nothing. */
+    private boolean isSiblingOf(RestoreSource other) {
+      return backupMillis == other.backupMillis && !indexUuid.equals(other.indexUuid);
+    }
+  }
 
   /** Returns the first index in the chain of restores that led to this one, or this one. */
   public UUID findOriginalUuid() {
@@ -190,6 +195,7 @@ public record IndexMetadata(
             || restoreSource.originalUuid.equals(other.uuid())
             || (other.restoreSource != null
                 && restoreSource.originalUuid.equals(other.restoreSource.originalUuid)
+                && !restoreSource.isSiblingOf(other.restoreSource)
                 && other.creationMillis < creationMillis));
   }
 

@@ -61,7 +61,8 @@ public record WriteHistory(
    * @param ageMillis the monotonic time that has certainly passed since then
    * @param stateVersion the version that last set {@code ageMillis}
    * @param savedKeyTimeBound above the time of every key that the index had saved at the fence, or
-   *     0 if unknown: below feature level 3, after a restore, and after an override
+   *     0 if unknown: below feature level 3, after the restore of a backup from below level 4, and
+   *     after an override
    */
   public record FormerIndex(
       UUID uuid,
@@ -94,7 +95,7 @@ public record WriteHistory(
           uuid, name, switchMillis, fencedMillis, ageMillis, stateVersion, savedKeyTimeBound);
     }
 
-    private FormerIndex raiseSavedKeyTimeBound(long bound) {
+    public FormerIndex raiseSavedKeyTimeBound(long bound) {
       return new FormerIndex(
           uuid,
           name,

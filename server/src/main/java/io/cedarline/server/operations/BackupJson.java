@@ -13,6 +13,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.common.text.Utf8;
 import io.cedarline.feed.ConsumerConfig;
@@ -87,7 +88,8 @@ final class BackupJson {
                 }
                 rendered.set(
                     name,
-                    renderWriteHistory(new WriteHistory(writeIndices, history.keyTimeFloor())));
+                    renderWriteHistory(
+                        state, new WriteHistory(writeIndices, history.keyTimeFloor())));
               }
             });
     long upgradeMillis =
@@ -97,12 +99,12 @@ final class BackupJson {
     if (index.legacyIds() != null && upgradeMillis > 0) {
       rendered.set(
           WriteHistory.UPGRADE_NAME,
-          renderWriteHistory(new WriteHistory(List.of(), upgradeMillis)));
+          renderWriteHistory(state, new WriteHistory(List.of(), upgradeMillis)));
     }
     return rendered;
   }
 
-  private static ObjectNode renderWriteHistory(WriteHistory history) {
+  private static ObjectNode renderWriteHistory(ClusterState state, WriteHistory history) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("key_time_floor", history.keyTimeFloor());
     ArrayNode formerIndices = body.putArray("former_indices");
     for (WriteHistory.FormerIndex former : history.formerIndices()) {
@@ -114,6 +116,9 @@ final class BackupJson {
               .put("fenced_millis", former.fencedMillis());
       if (former.switchMillis() > 0) {
         entry.put("switch_millis", former.switchMillis());
+      }
+      if (former.savedKeyTimeBound() > 0 && state.featureLevel() >= FeatureLevel.FOURTH) {
+        entry.put("key_time_bound", former.savedKeyTimeBound());
       }
     }
     return body;
@@ -243,6 +248,7 @@ final class BackupJson {
 
   private static WriteHistory.FormerIndex parseFormerIndex(JsonNode body) {
     JsonOptions options = new JsonOptions("former_indices", body);
+    long bound = body.has("key_time_bound") ? readPosition(options, "key_time_bound") : 0;
     long switchMillis = body.has("switch_millis") ? readPosition(options, "switch_millis") : 0;
     WriteHistory.FormerIndex former =
         new WriteHistory.FormerIndex(
@@ -252,7 +258,7 @@ final class BackupJson {
             0,
             0);
     options.rejectUnreadKeys();
-    return former.withSwitchMillis(switchMillis);
+    return former.withSwitchMillis(switchMillis).raiseSavedKeyTimeBound(bound);
   }
 
   private static RestoreReferences.ConsumerRequest parseConsumer(JsonNode body) {
