@@ -16,3 +16,4 @@
 | `FeedStateTest.readsACursorLimitWithARefusedCursor` | Expects both fields of 0.3.0 in the result. | It asserted their loss, which was suspects-2. |
 | `RestoreTest.restoreOfADeletedIndexAcceptsKeysFromBeforeTheDeletion`, `abandonedRestoreKeepsRefusingKeysFromBeforeTheDeletion` | The restore names the deleted index as its source, as the command does. Each has one more case. | Without a source, the first could not tell an unrelated restore, which was suspects-10. The expected statuses are the same. |
 | `OutcomeLevelTest`, `FastClientClockTest` | Set-up steps moved to helper methods. | The steps and assertions are the same. |
+| `BackupFeatureLevelTest.completesNoBackupOfAnUnsupportedLevel` | Uses level 5 instead of 4. | Level 4 is supported now, and 5 is the first that is not. |

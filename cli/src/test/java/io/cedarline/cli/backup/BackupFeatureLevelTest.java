@@ -49,7 +49,7 @@ class BackupFeatureLevelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 4})
+  @ValueSource(ints = {1, 5})
   void completesNoBackupOfAnUnsupportedLevel(int level) {
     assertThat(writeBackup(level, level)).isOne();
 
