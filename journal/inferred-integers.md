@@ -33,6 +33,25 @@ A first draft marked every integer that a template made. An existing test showed
 to any value, so it is the user's choice. A field is now marked only if a fraction as its first value would have selected another type.
 That replaced the check of `[1, 2.5]` within one document.
 
+## Copied and upgraded mappings
+
+Release 0.4.0 left two holes: a copy of `GET _mapping` lost the marker (suspects-13), and earlier releases had stored none (L5). The paragraphs above
+describe 0.4.0. These options were compared by reading; only the chosen ones were built.
+
+| Option | Result |
+|---|---|
+| Every integer refuses a new fraction without `coerce: true` | It needs no marker. But a program that sends `time.time()` to an explicit `long` would lose all its writes, in new indices too, against the manual and OpenSearch. |
+| List the inferred fields in `_meta` | A copy of `properties` alone loses the list. |
+| Show the marker (chosen) | OpenSearch accepts it too. A program that compares an inferred mapping with `{"type": "long"}` sees a difference. |
+| In old indices, treat only `long` as inferred | A template can infer any integer type, and may have been replaced since. |
+| In old indices, treat every integer as inferred (chosen) | `analysis_version` 1 identifies them: 0.4.0 added both, and rollovers and backups keep it. A rollover to version 2 stores the markers. |
+
+A stated `coerce: true` is now stored for an integer, as in OpenSearch, because it is the way out. Every release reads it.
+
+What had ruled out the refusal in old indices was a stored fraction, which would fail each partial update and rollover of its document. Text over the analysis limits
+has the same problem, so fractions now share its solution: validation only notes the fraction, and `MappedSource.validateIndexing` accepts it
+if the stored document truncates the same value in the same field. A whole replacement of the document gets the 400.
+
 ## Limit
 
-Earlier releases did not record which fields were dynamic, so their integers still truncate until `coerce: false` is set.
+A fraction that an earlier release accepted stays truncated until a rollover changes the type.

@@ -17,3 +17,5 @@
 | `RestoreTest.restoreOfADeletedIndexAcceptsKeysFromBeforeTheDeletion`, `abandonedRestoreKeepsRefusingKeysFromBeforeTheDeletion` | The restore names the deleted index as its source, as the command does. Each has one more case. | Without a source, the first could not tell an unrelated restore, which was suspects-10. The expected statuses are the same. |
 | `OutcomeLevelTest`, `FastClientClockTest` | Set-up steps moved to helper methods. | The steps and assertions are the same. |
 | `BackupFeatureLevelTest.completesNoBackupOfAnUnsupportedLevel` | Uses level 5 instead of 4. | Level 4 is supported now, and 5 is the first that is not. |
+| `LoadTypesIT`, the inferred integer | Expects the marker in `GET _mapping`. | Showing it is the fix of suspects-13. The refusals are unchanged. |
+| `IndexingTest`, the integer with 2.9; `InferredIntegersTest` | The first states `coerce: true`, and the second sets `analysis_version` 2. | Their schemas had the default version 1, which now marks an upgraded index. The expected values are unchanged. |

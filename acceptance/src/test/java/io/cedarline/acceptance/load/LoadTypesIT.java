@@ -134,7 +134,7 @@ class LoadTypesIT {
   }
 
   @Test
-  void anInferredIntegerRefusesAFractionAndHasTheMappingOfOpenSearch() throws Exception {
+  void anInferredIntegerRefusesAFractionAndShowsItsMarker() throws Exception {
     fixture.createIndex(index, "{'properties': {'explicit': {'type': 'long'}}}");
     assertExit(fixture.runLoad(writeFile("a.csv", "_id,loaded\n1,20\n"), index), 0, "1 written");
     fixture.sendRequest("PUT", "/" + index + "/_doc/2", "{'dynamic': 20, 'explicit': 19.99}");
@@ -144,7 +144,7 @@ class LoadTypesIT {
       assertThat(response.status()).isEqualTo(400);
       assertThat(response.parseError().path("reason").asText()).contains(field, "_rollover");
       assertThat(fixture.sendRequest("GET", "/" + index + "/_mapping", "").findPath(field))
-          .hasToString("{\"type\":\"long\"}");
+          .hasToString("{\"type\":\"long\",\"meta\":{\"_inferred\":\"true\"}}");
     }
   }
 }

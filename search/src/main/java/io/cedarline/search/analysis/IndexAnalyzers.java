@@ -110,4 +110,9 @@ public final class IndexAnalyzers {
     return new CedarlineException(
         ErrorType.ILLEGAL_ARGUMENT, kind + " [" + name + "] is neither built in nor defined");
   }
+
+  /** Returns whether a named analyzer is known to emit at most one token at each position. */
+  public boolean emitsLinearTokens(String name) {
+    return tokenBounds.emitsLinearTokens(name);
+  }
 }

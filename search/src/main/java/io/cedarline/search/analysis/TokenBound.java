@@ -6,7 +6,7 @@ package io.cedarline.search.analysis;
  */
 public record TokenBound(double tokenCount, double totalBytes, double maxTokenBytes) {
   /** The bound of an analysis that can fail on any value. */
-  static final TokenBound NONE =
+  public static final TokenBound NONE =
       new TokenBound(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
 
   /** Each token grows by {@code factor}, and then by {@code addedBytes}. */

@@ -51,6 +51,18 @@ record TokenBounds(JsonNode analysis, int analysisVersion) {
     };
   }
 
+  /** Returns whether a named analyzer is known to emit at most one token at each position. */
+  boolean emitsLinearTokens(String name) {
+    JsonNode definition = analysis.path("analyzer").path(name);
+    Component analyzer = createComponent(definition, definition.isMissingNode() ? name : "custom");
+    if (!analyzer.type.equals("custom")) {
+      return !analyzer.type.equals("thai");
+    }
+    // Any other component that stacks tokens can also emit more tokens than there are characters.
+    Component tokenizer = resolveComponent("tokenizer", analyzer.parameters.require("tokenizer"));
+    return !tokenizer.type.equals("path_hierarchy") && boundAnalyzer(name, 1).tokenCount() <= 1;
+  }
+
   TokenBound boundNormalizer(String name, int length) {
     Component normalizer = createComponent(analysis.path("normalizer").path(name), "custom");
     return boundChain(

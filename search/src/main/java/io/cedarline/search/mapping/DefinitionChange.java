@@ -20,7 +20,6 @@ public record DefinitionChange(String path, JsonNode before, JsonNode after) {
   public static List<DefinitionChange> listChanges(IndexDefinition before, IndexDefinition after) {
     JsonNode oldMappings = IndexSchema.parseMappingsJson(before.mappingsJson());
     JsonNode newMappings = IndexSchema.parseMappingsJson(after.mappingsJson());
-    InferredIntegers.addCoerceParameters(oldMappings, newMappings);
     return compareObjects(
             "", renderDefinition(before, oldMappings), renderDefinition(after, newMappings))
         .toList();

@@ -179,6 +179,9 @@ public final class IndexSchema {
    */
   public String deriveMappings(IndexSettings newSettings, @Nullable JsonNode update) {
     JsonNode current = parseMappingsJson();
+    if (!InferredIntegers.mayLackMarkers(newSettings)) {
+      current = InferredIntegers.addImpliedMarkers(current, settings);
+    }
     JsonNode next = update == null ? current : MappingOverlay.applyUpdate(current, update);
     try {
       return normalizeMappings(newSettings, next, new DefinitionValidator(this));
@@ -301,7 +304,8 @@ public final class IndexSchema {
    * @throws CedarlineException a 400 that names the field
    */
   public Optional<String> validate(ObjectNode source) {
-    return validate(source, _ -> {}, () -> {});
+    return validate(
+        source, _ -> {}, () -> new MappedSource(this, source).validateFractions(Optional::empty));
   }
 
   /**
@@ -309,8 +313,8 @@ public final class IndexSchema {
    *
    * @param costListener receives the work, even of a failure, in multiples of that for a short
    *     number
-   * @param longTextListener runs if the source has enough text to need {@link
-   *     MappedSource#validateAnalysis}
+   * @param longTextListener runs if the source needs {@link MappedSource#validateIndexing}, as for
+   *     much text or a fraction in an integer
    */
   public Optional<String> validate(
       ObjectNode source, LongConsumer costListener, Runnable longTextListener) {
@@ -475,7 +479,7 @@ public final class IndexSchema {
     return values;
   }
 
-  private void walkLeniently(ObjectNode source, SourceWalker.Visitor visitor) {
+  void walkLeniently(ObjectNode source, SourceWalker.Visitor visitor) {
     SourceWalker.walk(
         mappings.root(),
         source,

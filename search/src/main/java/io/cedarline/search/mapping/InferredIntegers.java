@@ -1,15 +1,15 @@
 package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.index.IndexSettings;
 import java.util.List;
 import java.util.Set;
 
 /**
  * Marks the integer fields whose type was inferred from whole values, so that they refuse fractions
  * instead of truncating them. The marker is a key of {@code meta}, which every release stores and
- * backs up, so it needs no feature level.
+ * backs up, so it needs no feature level. The API shows it, so that it survives a copy.
  */
 public final class InferredIntegers {
   public static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
@@ -48,21 +48,27 @@ public final class InferredIntegers {
   }
 
   /**
-   * Sets {@code coerce} in each integer of {@code after} that is marked only in {@code before}.
-   * Canonical mappings omit the value true, which removed the marker.
+   * Returns whether an index may have inferred integers without a marker. The release that added
+   * the marker also added the second analysis version, which a backup and a rollover keep.
    */
-  static void addCoerceParameters(JsonNode before, JsonNode after) {
-    if (hasMarker(before)
-        && !hasMarker(after)
-        && INTEGER_TYPES.contains(after.path("type").asText())) {
-      ((ObjectNode) after).putIfAbsent("coerce", BooleanNode.TRUE);
+  static boolean mayLackMarkers(IndexSettings settings) {
+    return settings.getAnalysisVersion() == 1;
+  }
+
+  /**
+   * Returns the canonical {@code mappings} of an index with {@code settings}, after marking every
+   * integer that refuses fractions. Another index that gets them refuses the same fractions.
+   */
+  public static JsonNode addImpliedMarkers(JsonNode mappings, IndexSettings settings) {
+    if (mayLackMarkers(settings)) {
+      if (mappings instanceof ObjectNode definition) {
+        addMarker(definition);
+      }
+      for (String section : List.of("properties", "fields")) {
+        mappings.path(section).forEach(child -> addImpliedMarkers(child, settings));
+      }
     }
-    for (String section : List.of("properties", "fields")) {
-      before
-          .path(section)
-          .forEachEntry(
-              (name, field) -> addCoerceParameters(field, after.path(section).path(name)));
-    }
+    return mappings;
   }
 
   static boolean hasMarker(JsonNode definition) {
@@ -75,8 +81,8 @@ public final class InferredIntegers {
     }
   }
 
-  /** Returns {@code mappings} after removing the markers, which OpenSearch's mappings lack. */
-  public static JsonNode removeMarkers(JsonNode mappings) {
+  /** Returns {@code mappings} after removing the markers. */
+  static JsonNode removeMarkers(JsonNode mappings) {
     removeMarker(mappings);
     mappings.path("properties").forEach(InferredIntegers::removeMarkers);
     mappings.path("fields").forEach(InferredIntegers::removeMarkers);

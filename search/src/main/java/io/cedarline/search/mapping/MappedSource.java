@@ -1,14 +1,19 @@
 package io.cedarline.search.mapping;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.matching.SavedQuery;
+import java.math.BigDecimal;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -17,6 +22,49 @@ import java.util.stream.Collectors;
 public record MappedSource(IndexSchema schema, ObjectNode source) {
   /** Stands for a field in the losses of an exceeded budget. No field has an empty name. */
   private static final String BUDGET_KEY = "";
+
+  /**
+   * Throws a 400 unless all values can be indexed whole, apart from losses that the stored document
+   * which this one derives from has too. Too slow for an event loop.
+   */
+  public void validateIndexing(Supplier<Optional<MappedSource>> storedFinder) {
+    validateFractions(storedFinder);
+    validateAnalysis(storedFinder);
+  }
+
+  /** Throws a 400 for a refused fraction, unless the stored document has it in the same integer. */
+  void validateFractions(Supplier<Optional<MappedSource>> storedFinder) {
+    Set<Fraction> fractions =
+        findFractions((type, value) -> type.refusesFraction(value, schema.getSettings()));
+    if (fractions.isEmpty()) {
+      return;
+    }
+    storedFinder
+        .get()
+        .map(stored -> stored.findFractions((type, value) -> type.truncatesValue(value)))
+        .ifPresent(fractions::removeAll);
+    if (!fractions.isEmpty()) {
+      Fraction first = fractions.iterator().next();
+      throw ((NumberFieldType) Objects.requireNonNull(schema.findField(first.field())))
+          .createFractionError(first.value().toString());
+    }
+  }
+
+  private record Fraction(String field, BigDecimal value) {}
+
+  private Set<Fraction> findFractions(BiPredicate<NumberFieldType, JsonNode> filter) {
+    Set<Fraction> fractions = new LinkedHashSet<>();
+    schema.walkLeniently(
+        source,
+        (type, value) -> {
+          if (type instanceof NumberFieldType number && filter.test(number, value)) {
+            fractions.add(
+                new Fraction(
+                    type.getName(), NumberFieldType.parseDecimal(value).stripTrailingZeros()));
+          }
+        });
+    return fractions;
+  }
 
   /**
    * Throws a 400 unless all text can be indexed within the {@link AnalysisBudget}. Text is exempt

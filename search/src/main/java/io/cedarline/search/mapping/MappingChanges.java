@@ -63,6 +63,7 @@ final class MappingChanges {
   }
 
   private static JsonNode selectIndexingParameters(JsonNode field) {
-    return field.<ObjectNode>deepCopy().without(SEARCH_ONLY_PARAMETERS);
+    ObjectNode parameters = field.<ObjectNode>deepCopy().without(SEARCH_ONLY_PARAMETERS);
+    return parameters.path("coerce").asBoolean() ? parameters.without("coerce") : parameters;
   }
 }

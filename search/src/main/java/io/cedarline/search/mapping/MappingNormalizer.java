@@ -42,8 +42,6 @@ final class MappingNormalizer {
       Map.of(
           "index",
           "true",
-          "coerce",
-          "true",
           "ignore_malformed",
           "false",
           "store",
@@ -188,6 +186,8 @@ final class MappingNormalizer {
     boolean isText = type.equals("text") || type.equals(MappingParser.SEARCH_AS_YOU_TYPE);
     return switch (key) {
       case "doc_values" -> Boolean.toString(!isText && !type.equals("binary"));
+      // An integer that may be inferred truncates fractions only if it states [coerce].
+      case "coerce" -> InferredIntegers.INTEGER_TYPES.contains(type) ? null : "true";
       case "norms" -> Boolean.toString(isText);
       case "index_options" -> isText ? "positions" : "docs";
       default -> DEFAULTS.get(key);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Applies the {@code mappings} of a rollover to the current ones. Unlike a mapping update, it may
@@ -13,6 +14,9 @@ import java.util.List;
 final class MappingOverlay {
   private static final String PROPERTIES = "properties";
   private static final String FIELDS = "fields";
+
+  /** The objects of a vector's parameters. Any other object is one value, such as a point. */
+  private static final Set<String> PARAMETER_GROUPS = Set.of("method", "parameters");
 
   private MappingOverlay() {}
 
@@ -39,6 +43,8 @@ final class MappingOverlay {
                 result.get(key) instanceof ObjectNode existing ? existing : result.putObject(key);
             value.forEachEntry(
                 (name, child) -> applyChild(children, FieldPaths.splitNames(name), child));
+          } else if (PARAMETER_GROUPS.contains(key)) {
+            result.set(key, applyUpdate(result.path(key), value));
           } else {
             result.set(key, value.deepCopy());
           }

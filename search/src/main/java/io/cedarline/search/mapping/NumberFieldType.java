@@ -2,6 +2,8 @@ package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.search.mapping.NumberEncoding.FloatingPoint;
 import io.cedarline.search.mapping.NumberEncoding.Integral;
 import io.cedarline.search.mapping.NumberEncoding.Scaled;
@@ -17,14 +19,16 @@ public sealed class NumberFieldType extends NumericFieldType permits RankFeature
 
   private final NumberEncoding encoding;
   private final boolean coerces;
-  private final boolean isInferred;
+  private final boolean statesCoerce;
+  private final boolean hasMarker;
 
   NumberFieldType(String name, JsonOptions parameters, NumberEncoding encoding) {
     super(name, parameters);
     this.encoding = encoding;
     coerces = parameters.getBoolean("coerce", true);
     JsonNode meta = parameters.find(InferredIntegers.META);
-    isInferred = meta != null && meta.has(InferredIntegers.MARKER);
+    statesCoerce = parameters.find("coerce") != null;
+    hasMarker = meta != null && meta.has(InferredIntegers.MARKER);
   }
 
   /** Returns null if {@code type} is not a number type. */
@@ -88,17 +92,33 @@ public sealed class NumberFieldType extends NumericFieldType permits RankFeature
     return value.isNull() || (coerces && value.isTextual() && value.asText().isEmpty());
   }
 
-  /** Indexing still truncates, because a node of release 0.3.0 may have accepted the fraction. */
-  @Override
-  void validateValue(JsonNode value) {
-    super.validateValue(value);
-    if (isInferred && isIntegral() && !value.isIntegralNumber() && isFraction(value)) {
-      throw createError(
-          ("value [%.256s] would be truncated, because this type was inferred from a whole number;"
-                  + " map the field first as [double], or change its type with [_rollover] if it"
-                  + " exists. To truncate fractions, set [coerce] to true in its mapping")
-              .formatted(value.asText()));
-    }
+  /**
+   * Returns whether indexing would truncate {@code value} although the user may not have chosen
+   * this type. Indexing still does so, because an earlier release may have accepted the fraction.
+   */
+  boolean refusesFraction(JsonNode value, IndexSettings settings) {
+    return truncatesValue(value)
+        && !statesCoerce
+        && (hasMarker || InferredIntegers.mayLackMarkers(settings));
+  }
+
+  boolean truncatesValue(JsonNode value) {
+    return isIntegral() && !value.isIntegralNumber() && isFraction(value);
+  }
+
+  CedarlineException createFractionError(String value) {
+    return new CedarlineException(
+        ErrorType.MAPPER_PARSING,
+        ("failed to parse field [%s] of type [%s]: value [%.256s] would be truncated, because %s;"
+                + " map the field first as [double], or change its type with [_rollover] if it"
+                + " exists. To truncate fractions, set [coerce] to true in its mapping")
+            .formatted(
+                getName(),
+                getTypeName(),
+                value,
+                hasMarker
+                    ? "this type was inferred from a whole number"
+                    : "an earlier release may have inferred this type from a whole number"));
   }
 
   private static boolean isFraction(JsonNode value) {

@@ -26,7 +26,14 @@ record Shingles(int size, boolean indexesPrefixes) {
     return indexesPrefixes ? PREFIX_FIELD_SUFFIX : size == 1 ? "" : "._" + size + "gram";
   }
 
-  TokenBound boundTokens(TokenBound words) {
+  /**
+   * Unless the words are linear, each path through their graph is a shingle, and Lucene fails on
+   * too many paths.
+   */
+  TokenBound boundTokens(TokenBound words, boolean isLinear) {
+    if (size > 1 && !isLinear) {
+      return TokenBound.NONE;
+    }
     int copyCount = indexesPrefixes ? MAX_PREFIX_LENGTH + 1 : 1;
     return size == 1
         ? words

@@ -94,6 +94,14 @@ final class SourceValidator implements SourceWalker.Visitor {
           "failed to parse field [%s] of type [%s]: %s"
               .formatted(type.getName(), type.getTypeName(), e.getReason()));
     }
+    if (type instanceof NumberFieldType number
+        && number.refusesFraction(value, schema.getSettings())) {
+      // In an existing field, the stored document may have the same fraction.
+      if (normalizerFactory == null || schema.findField(type.getName()) == null) {
+        throw number.createFractionError(value.asText());
+      }
+      needsAnalysis = true;
+    }
   }
 
   /** Refuses a value that the type detected from an earlier value of this source would change. */

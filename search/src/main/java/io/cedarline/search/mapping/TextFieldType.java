@@ -49,9 +49,10 @@ public final class TextFieldType extends StringFieldType {
             "search_analyzer", parameters.getString("analyzer", defaultSearchName));
     String indexName = parameters.getString("analyzer", "default");
     indexAnalyzer = shingles.wrapIndexAnalyzer(analyzers.getAnalyzer(indexName));
+    boolean isLinear = analyzers.emitsLinearTokens(indexName);
     characterCost =
         TermBudget.computeCharacterCost(
-            length -> shingles.boundTokens(analyzers.boundAnalyzer(indexName, length)));
+            length -> shingles.boundTokens(analyzers.boundAnalyzer(indexName, length), isLinear));
     searchAnalyzer = shingles.wrapSearchAnalyzer(analyzers.getAnalyzer(searchName));
     searchQuoteAnalyzer =
         shingles.wrapSearchAnalyzer(

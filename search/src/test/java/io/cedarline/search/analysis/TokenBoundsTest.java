@@ -107,6 +107,7 @@ class TokenBoundsTest {
     if (bound.equals(TokenBound.NONE)) {
       return;
     }
+    boolean isLinear = analyzers.emitsLinearTokens("a");
     double tokenCount = 0;
     double positionCount = 0;
     double totalBytes = 0;
@@ -117,6 +118,9 @@ class TokenBoundsTest {
       stream.reset();
       while (stream.incrementToken()) {
         int byteCount = term.getBytesRef().length;
+        if (isLinear) {
+          assertThat(increment.getPositionIncrement()).as(definition).isPositive();
+        }
         tokenCount++;
         positionCount += increment.getPositionIncrement();
         totalBytes += byteCount;

@@ -76,7 +76,7 @@ class IndexingTest {
       quoteCharacter = '"',
       textBlock =
           """
-          'type': 'integer'                             | [1, 2.9, '3', '', null]       | 2      | 1 | 1 | 3
+          'type': 'integer', 'coerce': true             | [1, 2.9, '3', '', null]       | 2      | 1 | 1 | 3
           'type': 'integer', 'index': false             | [1, 2, [3, 4]]                | 1.5    | 0 | 2 | 3
           'type': 'long', 'doc_values': false           | [1, 9223372036854775807]      | 1e30   | 0 | 0 | 2
           'type': 'long', 'ignore_malformed': true      | [1, 'x', {'b': 1}, 2]         | 1      | 1 | 1 | 2

@@ -4,20 +4,28 @@ import static io.cedarline.search.mapping.TestSchemas.createSchema;
 import static io.cedarline.search.mapping.TestSchemas.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import java.util.List;
+import java.util.Optional;
 import org.apache.lucene.index.IndexableField;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InferredIntegersTest {
   private static final String FRACTION = "{'price': 19.99}";
+  private static final String CURRENT_SETTINGS = "{'analysis_version': 2}";
+  private static final String PRICE_MAPPINGS = "{'properties': {'price': {'type': 'long'}}}";
+  private static final IndexSchema UPGRADED_SCHEMA = createSchema(PRICE_MAPPINGS);
   private static final IndexSchema SCHEMA = inferPrice("{}");
 
   private static IndexSchema inferPrice(String mappings) {
-    IndexSchema schema = createSchema(mappings);
+    IndexSchema schema = createSchema(CURRENT_SETTINGS, mappings);
     return withMappings(schema, schema.validate(parseJson("{'price': 20}")).orElseThrow());
   }
 
@@ -97,5 +105,69 @@ class InferredIntegersTest {
         .isEqualTo(parseJson("{'type': 'long', 'meta': {'unit': 'EUR'}}"));
     assertThat(InferredIntegers.removeMarkers(SCHEMA.parseMappingsJson()))
         .isEqualTo(parseJson("{'properties': {'price': {'type': 'long'}}}"));
+  }
+
+  @Test
+  void onlyAnUpgradedIndexRefusesAFractionWithoutAMarker() {
+    assertRefused(UPGRADED_SCHEMA, FRACTION);
+    assertThat(createSchema(CURRENT_SETTINGS, PRICE_MAPPINGS).validate(parseJson(FRACTION)))
+        .isEmpty();
+  }
+
+  @Test
+  void anUpgradedIndexTruncatesWithCoerce() {
+    String mappings =
+        UPGRADED_SCHEMA.mergeMappings(
+            parseJson("{'properties': {'price': {'type': 'long', 'coerce': true}}}"));
+    IndexSchema schema = withMappings(UPGRADED_SCHEMA, mappings);
+
+    assertThat(schema.validate(parseJson(FRACTION))).isEmpty();
+    assertThat(schema.changesIndexingOf(UPGRADED_SCHEMA)).isFalse();
+  }
+
+  @Test
+  void copiedMappingsRefuseAFraction() {
+    for (IndexSchema schema : List.of(SCHEMA, UPGRADED_SCHEMA)) {
+      JsonNode shown =
+          InferredIntegers.addImpliedMarkers(schema.parseMappingsJson(), schema.getSettings());
+      assertRefused(createSchema(CURRENT_SETTINGS, shown.toString()), FRACTION);
+    }
+  }
+
+  @Test
+  void anUpgradedIndexKeepsRefusingUnderTheCurrentAnalysisVersion() {
+    String mappings = UPGRADED_SCHEMA.deriveMappings(SCHEMA.getSettings(), null);
+
+    assertRefused(withMappings(SCHEMA, mappings), FRACTION);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          long   | {'price': 19.99, 'sold': true} | true
+          long   | {'price': ['19.990', 5]}       | true
+          long   | {'price': 19.98}               | false
+          long   | {'price': [19.99, 0.5]}        | false
+          double | {'price': 19.99}               | false
+          """)
+  void onlyAFractionThatTheStoredDocumentTruncatesIsAccepted(
+      String storedType, String source, boolean isAccepted) {
+    MappedSource stored =
+        new MappedSource(
+            createSchema(PRICE_MAPPINGS.replace("long", storedType)), parseJson(FRACTION));
+    MappedSource changed = new MappedSource(UPGRADED_SCHEMA, parseJson(source));
+
+    Throwable error =
+        catchThrowable(
+            () ->
+                UPGRADED_SCHEMA.validate(
+                    changed.source(),
+                    _ -> {},
+                    () -> changed.validateIndexing(() -> Optional.of(stored))));
+
+    assertThat(error == null).as("accepted; the error is %s", error).isEqualTo(isAccepted);
   }
 }

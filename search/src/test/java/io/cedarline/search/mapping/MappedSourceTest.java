@@ -3,6 +3,7 @@ package io.cedarline.search.mapping;
 import static io.cedarline.search.mapping.TestSchemas.createSchema;
 import static io.cedarline.search.mapping.TestSchemas.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.cedarline.common.error.CedarlineException;
@@ -62,5 +63,30 @@ class MappedSourceTest {
             CedarlineException.class, () -> changed.validateAnalysis(() -> Optional.of(stored)));
 
     assertThat(error == null).as("accepted; the error is %s", error).isEqualTo(isAccepted);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'type': 'edge_ngram', 'max_gram': 20} | \"professional \" | 5",
+        "{'type': 'word_delimiter_graph', 'catenate_all': true} | a- | 120"
+      })
+  void refusesShinglesOfTooManyTokenPaths(String filter, String word, int wordCount) {
+    IndexSchema schema =
+        createSchema(
+            "{'analysis': {'filter': {'f': %s}, 'analyzer': {'a': {'tokenizer': 'whitespace', 'filter': 'f'}}}}"
+                .formatted(filter),
+            "{'properties': {'title': {'type': 'search_as_you_type', 'analyzer': 'a',"
+                + " 'max_shingle_size': 4}}}");
+    MappedSource document =
+        new MappedSource(schema, parseJson("{'title': '" + word.repeat(wordCount) + "'}"));
+
+    assertThatThrownBy(
+            () ->
+                schema.validate(
+                    document.source(), _ -> {}, () -> document.validateIndexing(Optional::empty)))
+        .hasMessageContaining("failed to analyze field [title._");
   }
 }

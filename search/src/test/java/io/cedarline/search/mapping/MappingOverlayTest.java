@@ -108,4 +108,31 @@ class MappingOverlayTest {
             .getDefinition()
             .withSettings(IndexSettings.parse(TestSchemas.parseJson(settings)).toJson()));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'name': 'hnsw', 'parameters': {'m': 32} | parameters.m",
+        "'parameters': {'ef_construction': null} | parameters.ef_construction",
+        "'space_type': 'l2' | space_type"
+      })
+  void changesOnlyTheStatedParameterOfAVectorMethod(String method, String expectedKey) {
+    IndexSchema schema =
+        createSchema(
+            "{'knn': true}",
+            """
+            {'properties': {'v': {'type': 'knn_vector', 'dimension': 2, 'method':
+              {'name': 'hnsw', 'space_type': 'cosinesimil', 'parameters': {'m': 8, 'ef_construction': 50}}}}}
+            """);
+    IndexDefinition before = schema.getDefinition();
+    String mappings =
+        schema.deriveMappings(
+            schema.getSettings(), parseJson("{'properties': {'v': {'method': {" + method + "}}}}"));
+
+    assertThat(DefinitionChange.listChanges(before, before.withMappings(mappings)))
+        .map(DefinitionChange::path)
+        .containsExactly("mappings.properties.v.method." + expectedKey);
+  }
 }

@@ -18,6 +18,7 @@ import io.cedarline.metadata.group.Resolved;
 import io.cedarline.metadata.state.Alias;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
+import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.InferredIntegers;
 import java.util.Arrays;
 import java.util.List;
@@ -129,7 +130,9 @@ public final class IndexInfoRoutes {
         .createObjectNode()
         .set(
             "mappings",
-            InferredIntegers.removeMarkers(parseStoredJson(index.definition().mappingsJson())));
+            InferredIntegers.addImpliedMarkers(
+                parseStoredJson(index.definition().mappingsJson()),
+                IndexSchema.of(index.definition()).getSettings()));
   }
 
   private static ObjectNode renderSettings(IndexMetadata index, String patterns, boolean flat) {

@@ -80,7 +80,7 @@ public final class RolloverValidator implements Job {
               document,
               schema ->
                   new MappedSource(schema, document)
-                      .validateAnalysis(
+                      .validateIndexing(
                           () ->
                               Optional.of(
                                   new MappedSource(selectActiveSchema(state, item), document))));

@@ -100,7 +100,7 @@ final class AnalysisChecks {
     try {
       input
           .parseSource()
-          .validateAnalysis(() -> Optional.ofNullable(input.stored).map(Input::parseSource));
+          .validateIndexing(() -> Optional.ofNullable(input.stored).map(Input::parseSource));
       return Optional.empty();
     } catch (CedarlineException e) {
       return Optional.of(e);

@@ -56,7 +56,7 @@ public final class DocumentValidator {
    * Adds the new fields of {@code document}. If it does not fit, throws and adds none.
    *
    * @param analysisCheck receives each schema for which the document needs {@link
-   *     MappedSource#validateAnalysis}
+   *     MappedSource#validateIndexing}
    */
   public void validate(ObjectNode document, Consumer<IndexSchema> analysisCheck) {
     List<IndexSchema> extended = new ArrayList<>(schemas.size());
