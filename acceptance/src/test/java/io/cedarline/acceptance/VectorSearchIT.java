@@ -301,4 +301,24 @@ class VectorSearchIT {
         .asString()
         .contains("\"after\":{\"price\":7},\"before\":{\"price\":3500}");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'query':{'knn':{'embedding':{'vector':[101.25,0],'k':5,'boost':%d}}}
+          'query':{'bool':{'should':{'knn':{'embedding':{'vector':[101.25,0],'k':5,'boost':%d}}}}}
+          'query':{'hybrid':{QUERIES,'boost':%d}}
+          'query':{'hybrid':{QUERIES,'boost':%d}},'search_pipeline':{'phase_results_processors':[{'score-ranker-processor':{}}]}
+          """)
+  void boostMultipliesTheScores(String body) throws IOException {
+    List<JsonNode> scores = searchListings(body.formatted(1)).findValues("_score");
+
+    assertThat(searchListings(body.formatted(8)).findValues("_score"))
+        .isNotEmpty()
+        .map(JsonNode::floatValue)
+        .isEqualTo(scores.stream().map(score -> 8 * score.floatValue()).toList());
+  }
 }

@@ -42,6 +42,9 @@ public record RankFusion(int rankConstant, List<Double> weights) {
    * Returns the fusion of {@code query}, given the {@code search_pipeline} of its request, if any.
    */
   public static RankFusion resolveFusion(QueryNode query, @Nullable JsonNode pipeline) {
+    if (query instanceof QueryNode.Boost boost) {
+      return resolveFusion(boost.query(), pipeline);
+    }
     if (!(query instanceof QueryNode.Hybrid hybrid)
         || (pipeline != null && hybrid.fusion() != null)) {
       throw new CedarlineException(

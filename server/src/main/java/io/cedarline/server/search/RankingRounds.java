@@ -167,6 +167,7 @@ final class RankingRounds {
                   addFilter(
                       body.objectNode().set(QueryNode.ScoredIds.NAME, scores),
                       getParameters(knn).get("filter"));
+              resolved.withObjectProperty("bool").set("boost", getParameters(knn).get("boost"));
               knn.json().removeAll().setAll(resolved);
             });
   }
@@ -201,7 +202,8 @@ final class RankingRounds {
         () -> {
           ObjectNode union = body.objectNode();
           union.putObject("bool").set("should", queries);
-          ObjectNode resolved = hybrid.json().removeAll().putObject("bool");
+          JsonNode boost = hybrid.json().get("hybrid").get("boost");
+          ObjectNode resolved = hybrid.json().removeAll().putObject("bool").set("boost", boost);
           resolved.set("filter", addFilter(union, filter));
           resolved.putObject("should").set(QueryNode.ScoredIds.NAME, scores);
         });
