@@ -278,6 +278,9 @@ final class SearchClient {
       if (!call.cancelled) {
         call.cancelled = true;
         transport.send(peer.getNode(), SearchMessages.CANCEL, call.context.searchId());
+      } else if (call.tickCount >= VERY_LATE_TICK_COUNT && !call.context.answered().get()) {
+        // No hedge follows a cancellation, but equal searches may have joined this one.
+        call.response.completeExceptionally(SearchErrors.createCancelledError());
       }
     } else if (late && !call.hedged) {
       call.unresponsiveTickCount = peer.isUnresponsive() ? call.unresponsiveTickCount + 1 : 0;

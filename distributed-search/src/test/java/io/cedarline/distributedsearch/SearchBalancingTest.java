@@ -97,6 +97,7 @@ class SearchBalancingTest {
 
   @Test
   void concurrentSearchesReplaceAPausedNodeByTheSameNodes() {
+    cluster.awaitEpochRecovery();
     SearchNode paused = cluster.nodes.getLast();
     paused.runtime.pause();
     offerLoad(0.2, 1);

@@ -97,7 +97,10 @@ final class SearchCluster implements AutoCloseable {
     }
     nodes.forEach(node -> installViews(node, 1, 0, false));
     publishState(1, false);
-    // The nodes recover their statistics epochs.
+  }
+
+  /** Runs until the nodes have recovered their statistics epochs, for which first searches wait. */
+  void awaitEpochRecovery() {
     scheduler.runFor(Duration.ofMillis(20));
   }
 

@@ -12,6 +12,7 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.common.simulation.NetworkConditions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -162,6 +164,7 @@ class SearchServiceTest {
   @Test
   void hedgesPausedNodeThenAvoidsItUntilItResumes() {
     startCluster(1, 2);
+    cluster.awaitEpochRecovery();
     SearchNode paused = cluster.nodes.get(1);
     paused.runtime.pause();
     assertThat(searchAndCheckPage().tookMillis()).isLessThan(50);
@@ -173,6 +176,16 @@ class SearchServiceTest {
     takeSearchedNodes();
     searchAndCheckPage();
     assertThat(takeSearchedNodes()).contains(paused.id);
+  }
+
+  @Test
+  @KnownIssue(id = "search-20", message = "the first search's tookMillis")
+  void hedgesNodeThatIsPausedSinceAllNodesStarted() {
+    startCluster(1, 2);
+    cluster.nodes.get(1).runtime.pause();
+    assertThat(searchAndCheckPage().tookMillis())
+        .as("the first search's tookMillis")
+        .isLessThan(50);
   }
 
   @Test
@@ -359,12 +372,30 @@ class SearchServiceTest {
   @Test
   void joinedSearchSurvivesTheCancellationOfTheFirst() {
     startCachingCluster();
+    cluster.awaitEpochRecovery();
     CompletableFuture<SearchResponse> first =
         cluster.startSearch(coordinator, PAGE, new SearchOptions(null, false, true, () -> true));
 
     searchAndCheckPage();
 
     assertThat(first).isCompletedExceptionally();
+  }
+
+  @Test
+  void joinedSearchDoesNotWaitForAPausedNodeAfterTheCancellationOfTheFirst() {
+    startCachingCluster();
+    cluster.awaitEpochRecovery();
+    cluster.nodes.get(1).runtime.pause();
+    AtomicBoolean isClientGone = new AtomicBoolean();
+    CompletableFuture<SearchResponse> first =
+        cluster.startSearch(
+            coordinator, PAGE, new SearchOptions(null, false, true, isClientGone::get));
+    cluster.scheduler.runFor(Duration.ofMillis(5));
+    isClientGone.set(true);
+
+    assertThat(searchAndCheckPage().tookMillis()).isLessThan(1500);
+
+    assertThat(awaitError(first)).isEqualTo(SearchErrors.CANCELLED);
   }
 
   @ParameterizedTest
@@ -531,6 +562,7 @@ class SearchServiceTest {
   @Test
   void failsOrFlagsSearchThatTimesOut() {
     startCluster(1, 2);
+    cluster.awaitEpochRecovery();
     String body = "{'timeout':'0ms'}";
     assertThat(awaitError(cluster.startSearch(coordinator, body, SearchOptions.DEFAULT)))
         .isEqualTo(SearchErrors.TIMEOUT);
