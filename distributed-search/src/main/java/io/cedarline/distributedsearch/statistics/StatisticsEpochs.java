@@ -15,7 +15,7 @@ import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.state.ClusterState;
-import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.StoredSettings;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.statistics.StatisticsEpoch;
 import java.time.Duration;
@@ -147,7 +147,7 @@ public final class StatisticsEpochs {
     TimedEpoch active = findActiveEpoch(GenerationId.of(index));
     return active == null
             || active.epoch.getStatistics().getLiveDocumentCount()
-                < IndexSchema.of(index).getSettings().getStatisticsMinDocuments()
+                < StoredSettings.of(index).getStatisticsMinDocuments()
         ? null
         : active.epoch;
   }
@@ -205,8 +205,7 @@ public final class StatisticsEpochs {
     double durationMillis =
         Math.min(
             MAX_TRANSITION.toMillis(),
-            IndexSchema.of(index).getSettings().getStatisticsInterval().toMillis()
-                / TRANSITIONS_PER_INTERVAL);
+            StoredSettings.of(index).getStatisticsInterval().toMillis() / TRANSITIONS_PER_INTERVAL);
     double delayMillis = durationMillis * new SplittableRandom(request.queryHash()).nextDouble();
     return Duration.ofNanos(clock.getNanoTime() - transition.startNanos).toMillis()
                 < (long) delayMillis

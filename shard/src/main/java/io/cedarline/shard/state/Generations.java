@@ -7,7 +7,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
-import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.StoredSettings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ public record Generations(
 
   /** Returns the active settings, or the defaults before the first definition. */
   public IndexSettings getSettings() {
-    return active == null ? IndexSettings.DEFAULT : IndexSchema.of(active).getSettings();
+    return active == null ? IndexSettings.DEFAULT : StoredSettings.of(active);
   }
 
   /** Returns the definitions that a written document must fit, the active one first. */
