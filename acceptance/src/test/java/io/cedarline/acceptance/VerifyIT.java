@@ -8,6 +8,7 @@ import io.cedarline.tools.verify.fault.Fault;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -16,11 +17,7 @@ import org.junit.jupiter.api.Test;
 class VerifyIT {
   @Test
   void findsNoViolationUnderLoadAndFaults() throws IOException {
-    String faults =
-        Stream.of(Fault.values())
-            .filter(fault -> !fault.isPartition() && !fault.needsSearchNodes())
-            .map(Fault::name)
-            .collect(Collectors.joining(","));
+    String faults = joinFaults(fault -> !fault.isPartition() && !fault.needsSearchNodes());
     assertRunPasses(
         "--seed 1 --duration 45s --fault-interval 2s --documents 5000 --clients 3 --rate 3000"
             + " --max-shards 8 --memory 3gb --cores 3 --faults "
@@ -32,6 +29,21 @@ class VerifyIT {
     assertRunPasses(
         "--seed 1 --duration 45s --fault-interval 5s --documents 1000 --clients 1 --rate 500"
             + " --max-shards 4 --nodes 5 --memory 5gb --cores 5 --faults ISOLATE_MINORITY");
+  }
+
+  @Test
+  void findsNoViolationUnderFaultsOfSearchNodes() throws IOException {
+    assertRunPasses(
+        "--seed 1 --duration 60s --fault-interval 1s --documents 1000 --clients 1 --rate 500"
+            + " --max-shards 4 --search-nodes 2 --memory 5gb --cores 5 --faults "
+            + joinFaults(Fault::needsSearchNodes));
+  }
+
+  private static String joinFaults(Predicate<Fault> filter) {
+    return Stream.of(Fault.values())
+        .filter(filter)
+        .map(Fault::name)
+        .collect(Collectors.joining(","));
   }
 
   private static void assertRunPasses(String options) throws IOException {

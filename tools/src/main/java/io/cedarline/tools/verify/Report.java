@@ -7,6 +7,7 @@ import io.cedarline.tools.verify.history.Promise;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The text that the command prints. */
 final class Report {
@@ -62,9 +63,18 @@ final class Report {
               promise,
               promise.getDescription()));
     }
+    return text + "\n" + formatVerdict(findings);
+  }
+
+  /** Returns the last line of the result, which names each promise that had no check. */
+  static String formatVerdict(Findings findings) {
     long violationCount = findings.getViolationCount();
-    return text
-        + (violationCount == 0 ? "\nPASSED" : "\nFAILED: " + violationCount + " violations");
+    String verdict = violationCount == 0 ? "PASSED" : "FAILED: " + violationCount + " violations";
+    List<Promise> unexercised =
+        Stream.of(Promise.values())
+            .filter(promise -> findings.getCheckCount(promise) == 0)
+            .toList();
+    return unexercised.isEmpty() ? verdict : verdict + "; NOT EXERCISED: " + unexercised;
   }
 
   private static int sumCounts(Map<?, Integer> counts) {
