@@ -4,9 +4,11 @@ import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import { createServer } from 'node:http';
 import { after, before, test } from 'node:test';
+import { setTimeout as delay } from 'node:timers/promises';
 import { launchBrowser } from './browser.js';
+import { testKnownIssue } from './known-issue.js';
 
-/** @type {{securedUrl: string, adminKey: string, otherNodePid: number, openNodePid: number, openUrl: string}} */
+/** @type {{securedUrl: string, adminKey: string, secondNodePid: number, otherNodePid: number, openNodePid: number, openUrl: string}} */
 const fixture = JSON.parse(process.env.CEDARLINE_FIXTURE ?? '');
 
 const MARKUP = `<img src=x onerror="document.title='injected'"><script>document.title='injected'</script>`;
@@ -262,6 +264,86 @@ test('an index of 128 shards shows its lag, all new events and a second page', a
   const secondIds = await page.locator('#hits h3').allTextContents();
   assert.equal(new Set([...firstIds, ...secondIds]).size, 12);
   assert.equal(await page.isVisible('#next-page'), false);
+});
+
+testKnownIssue('console-1', 'the live view shows the newest of large events', async (context) => {
+  const url = fixture.openUrl;
+  await sendRequest('PUT', '/large', { settings: { number_of_shards: 1 } }, url);
+  await sendRequest('PUT', '/_feed/large', { index: 'large' }, url);
+  await sendRequest('PUT', '/large/_doc/large', { price: 0, text: 'oak '.repeat(3750) }, url);
+  for (let price = 1; price <= 48; price++) {
+    await sendRequest('POST', '/large/_update/large', { doc: { price } }, url);
+  }
+  const page = await openConsole(context, url);
+  await page.selectOption('#feed-index', 'large');
+  await waitForText(page, '#events tbody tr', 'clientlarge');
+  const newestRow = await page.textContent('#events tbody tr:first-child');
+  assert.match(newestRow ?? '', /"price":48\b/, `console-1: the first row is ${newestRow}`);
+});
+
+testKnownIssue('console-2', 'a failed by-query task is not shown as completed', async (context) => {
+  const url = fixture.openUrl;
+  await sendRequest('PUT', '/prices/_doc/L1?refresh=true', { price: 1 }, url);
+  const body = { script: { source: "ctx._source.price = 'text'" } };
+  const path = '/prices/_update_by_query?wait_for_completion=false';
+  const { task } = await sendRequest('POST', path, body, url);
+  let status;
+  do {
+    await delay(100);
+    status = await sendRequest('GET', `/_tasks/${task}`, undefined, url);
+  } while (!status.completed);
+  assert.equal(status.response.failures.length, 1);
+  const page = await openConsole(context, url);
+  const title = await page.locator('.task .title', { hasText: 'prices' }).textContent();
+  assert.match(title ?? '', /failed$/, `console-2: the task is shown as ${title}`);
+});
+
+testKnownIssue(
+  'console-4',
+  'a key in curly quotes is not reported as an outage',
+  async (context) => {
+    const page = await openConsole(context, fixture.securedUrl);
+    await signIn(page, '', `“${fixture.adminKey}”`);
+    await waitForText(page, '#sign-in .error', /./);
+    const error = await page.textContent('#sign-in .error');
+    assert.doesNotMatch(error ?? '', /does not answer/, `console-4: the sign-in shows ${error}`);
+  },
+);
+
+testKnownIssue('console-5', 'a hit shows all fields, or marks the omission', async (context) => {
+  const fields = Array.from({ length: 25 }, (_, index) => [`field${index}`, 'oak']);
+  await sendRequest(
+    'PUT',
+    '/wide/_doc/L1?refresh=true',
+    Object.fromEntries(fields),
+    fixture.openUrl,
+  );
+  const page = await openConsole(context, fixture.openUrl);
+  await page.selectOption('#search-index', 'wide');
+  await submitSearch(page, '');
+  await waitForText(page, '#hit-count', '1 found');
+  const hit = await page.textContent('#hits li');
+  assert.match(hit ?? '', /field24|more|…/, `console-5: the hit is shown as ${hit}`);
+});
+
+testKnownIssue('console-3', 'a secured cluster without a majority is red', async (context) => {
+  const { api_key: key } = await sendRequest('PUT', '/_security/api_keys/dashboard', {
+    roles: ['monitor'],
+  });
+  const page = await openConsole(context, fixture.securedUrl);
+  await signIn(page, '', key);
+  await waitForText(page, '#health', 'yellow');
+
+  process.kill(fixture.secondNodePid, 'SIGKILL');
+  const headers = { authorization: `ApiKey ${key}` };
+  while ((await fetch(`${fixture.securedUrl}/_cat/nodes`, { headers })).ok) {
+    await delay(100);
+  }
+  // The first of these polls has been displayed when the second starts.
+  await page.waitForRequest('**/_cluster/health');
+  await page.waitForRequest('**/_cluster/health');
+  const health = await page.textContent('#health');
+  assert.equal(health, 'red', `console-3: health is shown as ${health}`);
 });
 
 test('no node is shown as up while the serving node is paused or dead', async (context) => {

@@ -23,6 +23,8 @@ class ConsoleIT {
             secured.getNode(0).getUrl(),
             "adminKey",
             Files.readString(secured.getSecrets().getAdminKeyFile()).strip(),
+            "secondNodePid",
+            secured.getNode(1).getPid(),
             "otherNodePid",
             secured.getNode(2).getPid(),
             "openNodePid",
