@@ -23,6 +23,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [by-query](by-query.md) | A by-query task commits each batch before it writes it |
 | [clock-jumps](clock-jumps.md) | Clock jumps in a cluster of several nodes |
 | [cluster-simulation](cluster-simulation.md) | The cluster simulator |
+| [checks-that-could-not-fail](checks-that-could-not-fail.md) | Stricter checks of searches and majorities, with planted bugs |
 | [cold-nodes](cold-nodes.md) | A cold node declines queries, and warms up on copies of them |
 | [cold-start](cold-start.md) | Maintained results through a cold start |
 | [colliding-json-names](colliding-json-names.md) | Documents that broke the JSON parser |

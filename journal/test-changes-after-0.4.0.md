@@ -19,3 +19,9 @@
 | `BackupFeatureLevelTest.completesNoBackupOfAnUnsupportedLevel` | Uses level 5 instead of 4. | Level 4 is supported now, and 5 is the first that is not. |
 | `LoadTypesIT`, the inferred integer | Expects the marker in `GET _mapping`. | Showing it is the fix of suspects-13. The refusals are unchanged. |
 | `IndexingTest`, the integer with 2.9; `InferredIntegersTest` | The first states `coerce: true`, and the second sets `analysis_version` 2. | Their schemas had the default version 1, which now marks an upgraded index. The expected values are unchanged. |
+| Four tests of `SearchServiceTest` and `SearchBalancingTest` | Call `awaitEpochRecovery`, which `SearchCluster` no longer does for all tests. | They run as before, and all others start cold. |
+| `ClusterSimulationTest` | [More checks](checks-that-could-not-fail.md), 100 seeds with search replicas, the action `voter-partition`, and no shortened pauses. | Stricter. |
+| `replaced_process_revalidates_old_disk.py` | Its set-up repeats one further write until it is acknowledged. The write without n0 is repeated for its 8 s. | The 20 writes and their check are the same. An immediate 503 would have ended the script without that check. The 503 of the set-up is identity-13. |
+| `restore_forgets_alias_switch.py` | Sends `replay` before it reads the restored feed. | The read then has every restored event, of which none may have the retry's key. |
+| `unavailable_shard_fails_other_gets.py` | Must pass. | The same steps. `paused_shard_fails_other_gets.py` shows the rest of cluster-17. |
+| `hung_former_address_is_never_skipped.py` | An expected failure, identity-13. | The same steps. |

@@ -4,7 +4,6 @@ import static io.cedarline.simulation.workload.Clients.INDEX;
 
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.feed.ConsumerStatus;
-import io.cedarline.cluster.feed.SnapshotStatus;
 import io.cedarline.common.simulation.InvariantViolation;
 import io.cedarline.common.simulation.SimulatedScheduler;
 import io.cedarline.simulation.cluster.ClusterInspector;
@@ -30,9 +29,7 @@ import io.cedarline.simulation.workload.Operator;
 import io.cedarline.simulation.workload.RepeatedSearches;
 import io.cedarline.simulation.workload.SearchReplicaChanges;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -49,11 +46,11 @@ final class ClusterSimulation {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration EARLY_FAULT_PERIOD = Duration.ofSeconds(4);
   private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(10);
+  private static final Duration FINAL_SEARCH_TIMEOUT = Duration.ofSeconds(10);
 
   /** Longer than any periodic job waits before it logs an event. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
 
-  private final Map<String, Long> remainingHashCountsByConsumer = new HashMap<>();
   private final Set<String> excludedActions;
   private final Environment environment;
   private final SimulatedScheduler scheduler;
@@ -66,6 +63,7 @@ final class ClusterSimulation {
   private final DiskFaults diskFaults;
   private final Operator operator;
   private final Clients clients;
+  private final RepeatedSearches repeatedSearches;
   private final NameHistory nameHistory = new NameHistory();
   private final NameChanges nameChanges;
   private final ConsumerChanges consumerChanges;
@@ -102,6 +100,7 @@ final class ClusterSimulation {
     updatesByQuery = seed % 7 == 3 && !excludedActions.contains("by-query");
     forgetsOutcomes = random.nextInt(4) == 0;
     clients = new Clients(environment, history, forgetsOutcomes || random.nextBoolean());
+    repeatedSearches = new RepeatedSearches(environment, history);
   }
 
   /** Runs the simulation and returns its trace hash. */
@@ -181,8 +180,7 @@ final class ClusterSimulation {
     schedule.repeat(500, clients::repeatOldWrite);
     schedule.repeat(200, clients::getRandomDocuments);
     schedule.repeatSometimes("search", 4, 1000, clients::searchAllDocuments);
-    schedule.repeatSometimes(
-        "repeated-search", 8, 600, new RepeatedSearches(environment, history)::sendSearches);
+    schedule.repeatSometimes("repeated-search", 8, 600, repeatedSearches::sendSearches);
     schedule.repeatSometimes("reshard", 2, 10_000, operator::startReshard);
     schedule.repeatSometimes("rollover", 3, 15_000, operator::startRollover);
     schedule.repeatSometimes("repair", 3, 15_000, operator::startRepair);
@@ -217,6 +215,9 @@ final class ClusterSimulation {
     NetworkFaults network = new NetworkFaults(environment, faultTimer, history);
     schedule.repeatSometimes("lossy-network", 3, 6000, network::degradeNetwork);
     schedule.repeatOnMachine("isolate", 3, 8000, network::isolate);
+    if (usesSearchReplicas) {
+      schedule.repeatOnMachine("voter-partition", 2, 4000, network::cutOffOtherVoters);
+    }
     schedule.repeatSometimes("one-way-partition", 4, 8000, network::cutOneWayLinks);
     schedule.repeatSometimes("split-partition", 6, 12_000, network::splitNodes);
     schedule.repeatOnMachine("metadata-partition", 5, 8000, network::cutMetadataLinks);
@@ -306,16 +307,12 @@ final class ClusterSimulation {
 
   /** Waits until nothing is left to do and no event has been logged for the quiet period. */
   private void awaitRest() {
-    long startNanos = scheduler.getNanoTime();
     awaitAbsence(
         () -> {
           operator.drainDestroyedNodes();
           shrink.cancelDrain();
           Optional<String> problem =
-              inspector
-                  .findUnfinishedWork()
-                  .or(this::findUnjoinedNode)
-                  .or(() -> findFeedLag(startNanos));
+              inspector.findUnfinishedWork().or(this::findUnjoinedNode).or(this::findFeedLag);
           if (problem.isPresent()) {
             return problem;
           }
@@ -338,7 +335,7 @@ final class ClusterSimulation {
     return history.findDocumentWithExpiryTime().map(id -> "document " + id + " does not expire");
   }
 
-  private Optional<String> findFeedLag(long startNanos) {
+  private Optional<String> findFeedLag() {
     Machine machine = environment.pickFrom(environment.getReadyMachines());
     for (ConsumerStatus status :
         scheduler.awaitResult(machine.getNode().getFeed().getAllStatuses())) {
@@ -348,32 +345,17 @@ final class ClusterSimulation {
       if (!(sinkRestores.isRestored(status)
           ? sinkRestores.isDrained(status)
           : operator.isDrained(status))) {
-        if (isSnapshotLimitedByReader(status)
-            && scheduler.getNanoTime() - startNanos > PROGRESS_TIMEOUT.toNanos() / 2) {
-          // With a small snapshot window, a reader's own pauses can exceed the timeout.
-          environment.getUnthrottledConsumers().add(status.config().name());
-        }
         return Optional.of("a feed lags: " + status);
       }
     }
     return Optional.empty();
   }
 
-  /** Returns whether a snapshot waits for its consumer, and has advanced since it last did. */
-  private boolean isSnapshotLimitedByReader(ConsumerStatus status) {
-    SnapshotStatus snapshot = status.snapshot();
-    if (snapshot == null || snapshot.state() != SnapshotStatus.State.WAITING_FOR_CONSUMER) {
-      return false;
-    }
-    Long previous =
-        remainingHashCountsByConsumer.put(status.config().name(), snapshot.remainingHashCount());
-    return previous != null && snapshot.remainingHashCount() < previous;
-  }
-
   private void checkFinalState(int splitCount) {
     int expectedReadCount = history.reads.size() + clients.getDocumentIds().size();
     clients.getDocuments(clients.getDocumentIds(), Invariant.P1_SAVED_WRITES_SURVIVE);
     await("the final get fails", () -> history.reads.size() >= expectedReadCount);
+    checkFinalSearches();
     consumerChanges.checkConsumer();
     await("the metadata is unreadable", () -> !consumerChanges.isBusy());
     nameHistory.checkAll();
@@ -381,6 +363,29 @@ final class ClusterSimulation {
     // Balancing may have started another move during the final get.
     awaitAbsence(inspector::findUnfinishedWork);
     inspector.checkConvergence(INDEX, !forgetsOutcomes);
+  }
+
+  /** Requires a response from every node, and a maintained result. The history gets their hits. */
+  private void checkFinalSearches() {
+    for (Machine machine : environment.getReadyMachines()) {
+      CompletableFuture<Void> response = new CompletableFuture<>();
+      clients.searchUntilSuccess(machine, () -> response.complete(null));
+      InvariantViolation.check(
+          poll(response::isDone, FINAL_SEARCH_TIMEOUT),
+          Invariant.PROGRESS_AFTER_HEALING,
+          "{} answers no search within {}",
+          machine,
+          FINAL_SEARCH_TIMEOUT);
+    }
+    if (repeatedSearches.hasSentSearches()) {
+      long initialHitCount = inspector.countMaintainedHits();
+      await(
+          "no repeated search gets a maintained result",
+          () -> {
+            repeatedSearches.sendSearches();
+            return inspector.countMaintainedHits() > initialHitCount;
+          });
+    }
   }
 
   private boolean poll(BooleanSupplier condition, Duration timeout) {

@@ -24,7 +24,7 @@ class ClusterSimulationTest {
 
   @Test
   void invariantsHoldWithSearchReplicas() {
-    SeedRange.fromProperty("1..30")
+    SeedRange.fromProperty("1..100")
         .runAll(seed -> new ClusterSimulation(seed, EXCLUDED_ACTIONS, true).run());
   }
 

@@ -39,6 +39,7 @@ public final class SimulatedNetwork {
   private Predicate<Packet> dropFilter = _ -> false;
   private BiConsumer<Packet, byte[]> messageObserver = (_, _) -> {};
   private final Map<String, Rpc<?, ?>> registeredRpcs = new TreeMap<>();
+  private long healCount;
 
   public SimulatedNetwork(SimulatedScheduler scheduler) {
     this.scheduler = scheduler;
@@ -104,8 +105,18 @@ public final class SimulatedNetwork {
     partition(Set.of(node), transports.keySet());
   }
 
+  public boolean isBlocked(NodeId sender, NodeId target) {
+    return blockedLinks.contains(new Link(sender, target));
+  }
+
+  /** Returns how often {@link #heal} has been called. */
+  public long getHealCount() {
+    return healCount;
+  }
+
   /** Removes all partitions and filters. The conditions stay. */
   public void heal() {
+    healCount++;
     blockedLinks.clear();
     dropFilter = _ -> false;
     delayFilter = _ -> false;
@@ -151,7 +162,7 @@ public final class SimulatedNetwork {
       delayedTransmissions.add(() -> transmit(packet, lane, byteCount, arrival));
       return;
     }
-    if (blockedLinks.contains(new Link(packet.sender(), packet.target()))
+    if (isBlocked(packet.sender(), packet.target())
         || dropFilter.test(packet)
         || random.nextDouble() < conditions.lossProbability()) {
       return;

@@ -4,6 +4,7 @@ import static io.cedarline.common.simulation.InvariantViolation.check;
 
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.NodeMetadata;
@@ -159,6 +160,14 @@ public final class ClusterInspector {
     return environment.getReadyMachines().stream()
         .flatMap(machine -> machine.getNode().getLocalShards().getReplicas().stream())
         .mapToLong(replica -> replica.getStatus().nextSequence())
+        .sum();
+  }
+
+  /** Returns how many searches the running processes have answered with maintained results. */
+  public long countMaintainedHits() {
+    return environment.getReadyMachines().stream()
+        .map(machine -> machine.getRuntime().getCounters())
+        .mapToLong(counters -> counters.getValue(NodeCounter.SEARCH_CACHE_MAINTAINED_HITS))
         .sum();
   }
 

@@ -18,9 +18,7 @@ import io.cedarline.simulation.history.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,7 +37,6 @@ public final class Environment {
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration CLIENT_LATENCY = Duration.ofMillis(2);
 
-  private final Set<String> unthrottledConsumers = new HashSet<>();
   private final SimulatedCluster cluster;
   private final SimulatedScheduler scheduler;
   private final RandomGenerator random;
@@ -174,8 +171,13 @@ public final class Environment {
       Function<ClusterNode, CompletableFuture<T>> request,
       Consumer<T> onResponse,
       Consumer<CedarlineException> onError) {
+    call(pickCoordinator(), request, onResponse, onError);
+  }
+
+  /** Returns a random machine, which is ready if any is. */
+  public Machine pickCoordinator() {
     List<Machine> ready = getReadyMachines();
-    call(pickFrom(ready.isEmpty() ? machines : ready), request, onResponse, onError);
+    return pickFrom(ready.isEmpty() ? machines : ready);
   }
 
   /** Sends a request as a client does. Exactly one callback runs; a timeout is a 504. */
@@ -246,10 +248,5 @@ public final class Environment {
           trace("retrying after {}", error.getReason());
           scheduler.schedule(Duration.ofMillis(200), () -> callUntilSuccess(request, onResponse));
         });
-  }
-
-  /** Returns the mutable names of the pull consumers that read a snapshot with short pauses. */
-  public Set<String> getUnthrottledConsumers() {
-    return unthrottledConsumers;
   }
 }

@@ -203,6 +203,10 @@ public final class Machine {
     mayLoseName = true;
   }
 
+  boolean mayHaveDuplicate() {
+    return mayLoseName;
+  }
+
   public void failNextFsync() {
     permitFailedReplicas();
     node.getDisk().failNextForce();

@@ -1,9 +1,13 @@
 package io.cedarline.simulation.fault;
 
 import io.cedarline.common.id.NodeId;
+import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.id.ShardId;
 import io.cedarline.common.simulation.NetworkConditions;
 import io.cedarline.common.simulation.SimulatedNetwork;
 import io.cedarline.feed.simulation.SimulatedSink;
+import io.cedarline.replication.ReplicaState;
+import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.cluster.Machine;
 import io.cedarline.simulation.history.FeedRecord;
@@ -57,6 +61,29 @@ public final class NetworkFaults {
             .map(Machine::getId)
             .collect(Collectors.partitioningBy(_ -> random.nextBoolean()));
     partitionBeyondLeases(() -> network.partition(sides.get(true), sides.get(false)));
+  }
+
+  /** Leaves one of the leaders on {@code machine} with only its learners and search replicas. */
+  public void cutOffOtherVoters(Machine machine) {
+    List<ReplicaStatus> leaders =
+        machine.getNode().getReplication().getStatuses().stream()
+            .filter(status -> status.state() == ReplicaState.LEADER)
+            .filter(status -> !status.shardId().equals(ShardId.METADATA))
+            .toList();
+    if (leaders.isEmpty()) {
+      return;
+    }
+    List<NodeId> otherVoters =
+        environment.pickFrom(leaders).membership().voters().stream()
+            .map(ReplicaId::node)
+            .filter(node -> !node.equals(machine.getId()))
+            .toList();
+    List<NodeId> remainingNodes =
+        environment.getMachines().stream()
+            .map(Machine::getId)
+            .filter(node -> !otherVoters.contains(node))
+            .toList();
+    partition(() -> network.partition(otherVoters, remainingNodes), () -> {});
   }
 
   /** Keeps the cluster state from a node that still reaches every shard. */

@@ -36,6 +36,7 @@ public final class WriteRecord {
   /** The attempts that were not certainly refused. */
   private int openAttemptCount;
 
+  private boolean hasAttempts;
   private boolean keyExpired;
 
   WriteRecord(int number, WriteItem item, ObjectNode body, long startNanos) {
@@ -62,7 +63,12 @@ public final class WriteRecord {
     return hasOutcome() ? isSaved() : openAttemptCount > 0;
   }
 
+  public boolean hasAttempts() {
+    return hasAttempts;
+  }
+
   public void recordAttempt() {
+    hasAttempts = true;
     openAttemptCount++;
   }
 

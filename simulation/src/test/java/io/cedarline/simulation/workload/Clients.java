@@ -6,6 +6,7 @@ import static io.cedarline.simulation.cluster.Environment.REQUEST_TIMEOUT;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.distributedsearch.SearchOptions;
@@ -18,6 +19,8 @@ import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.Precondition;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.simulation.cluster.Environment;
+import io.cedarline.simulation.cluster.Machine;
+import io.cedarline.simulation.cluster.MajorityCheck;
 import io.cedarline.simulation.history.DocumentChecker;
 import io.cedarline.simulation.history.History;
 import io.cedarline.simulation.history.Invariant;
@@ -173,16 +176,25 @@ public final class Clients {
 
   private void sendWrites(List<WriteRecord> writes, int attemptCount) {
     List<WriteItem> items = writes.stream().map(write -> write.item).toList();
+    List<WriteRecord> newWrites = writes.stream().filter(write -> !write.hasAttempts()).toList();
     writes.forEach(WriteRecord::recordAttempt);
     openWriteCount++;
+    Machine coordinator = environment.pickCoordinator();
+    MajorityCheck majorityCheck = new MajorityCheck(environment, coordinator);
     environment.call(
+        coordinator,
         node ->
             node.getDocuments()
                 .writeBulk(
                     items, null, RefreshPolicy.NONE, REQUEST_TIMEOUT, NO_CREDENTIAL_CHECK, _ -> {}),
         results -> {
           for (int i = 0; i < writes.size(); i++) {
-            recordResponse(writes.get(i), results.get(i).outcome());
+            WriteRecord write = writes.get(i);
+            WriteOutcome outcome = results.get(i).outcome();
+            recordResponse(write, outcome);
+            if (outcome instanceof WriteOutcome.Saved saved && newWrites.contains(write)) {
+              majorityCheck.checkSavedWrite(write, saved.eventId().shard());
+            }
           }
           finishAttempt(writes, attemptCount);
         },
@@ -225,16 +237,22 @@ public final class Clients {
             if (result.failure() == null) {
               recordRead(result.documentId(), result.document(), startNanos, invariant);
             } else {
-              int status = result.failure().getType().status();
-              check(
-                  status == 429 || status == 503 || status == 504,
-                  Invariant.NO_UNEXPECTED_ERRORS,
-                  "a get failed with {}",
-                  result.failure().getReason());
+              checkReadError(result.failure());
             }
           }
         },
-        _ -> {});
+        Clients::checkReadError);
+  }
+
+  /** A valid get, search or refresh may fail only for overload, unavailability or a timeout. */
+  static void checkReadError(CedarlineException error) {
+    int status = error.getType().status();
+    check(
+        status == 429 || status == 503 || status == 504,
+        Invariant.NO_UNEXPECTED_ERRORS,
+        "a read failed with {}: {}",
+        status,
+        error.getReason());
   }
 
   /** Searches for all documents, at times after a refresh, and records each one's state. */
@@ -250,15 +268,32 @@ public final class Clients {
                 .resolve(state -> IndexNames.resolveSingle(state, INDEX))
                 .thenCompose(index -> node.getDocuments().refresh(index, REQUEST_TIMEOUT)),
         _ -> search(startNanos),
-        _ -> {});
+        Clients::checkReadError);
+  }
+
+  /** Searches for all documents through {@code machine} until it gets and records a response. */
+  public void searchUntilSuccess(Machine machine, Runnable onSuccess) {
+    search(
+        machine,
+        getNanoTime() - MAX_STALENESS.toNanos(),
+        onSuccess,
+        () ->
+            environment
+                .getScheduler()
+                .schedule(Duration.ofMillis(200), () -> searchUntilSuccess(machine, onSuccess)));
   }
 
   private void search(long earliestNanos) {
+    search(environment.pickCoordinator(), earliestNanos, () -> {}, () -> {});
+  }
+
+  private void search(Machine machine, long earliestNanos, Runnable onSuccess, Runnable onError) {
     SearchRequest request =
         SearchRequest.parse(
             Json.MAPPER.createObjectNode().put("size", 2 * documentIds.size()),
             environment.getEpochMillis());
     environment.call(
+        machine,
         node ->
             node.getSearch()
                 .search(
@@ -266,8 +301,14 @@ public final class Clients {
                     request,
                     SearchOptions.DEFAULT,
                     _ -> {}),
-        response -> recordSearch(response, earliestNanos),
-        _ -> {});
+        response -> {
+          recordSearch(response, earliestNanos);
+          onSuccess.run();
+        },
+        error -> {
+          checkReadError(error);
+          onError.run();
+        });
   }
 
   private void recordSearch(SearchResponse response, long earliestNanos) {

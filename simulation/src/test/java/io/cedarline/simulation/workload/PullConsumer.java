@@ -68,13 +68,7 @@ final class PullConsumer {
   }
 
   private void scheduleRead() {
-    boolean isUnthrottled =
-        !hasCaughtUp && environment.getUnthrottledConsumers().contains(feed.spec.name());
-    environment
-        .getScheduler()
-        .schedule(
-            environment.drawDelay(isUnthrottled ? Duration.ofMillis(20) : maxPause),
-            this::readNextPage);
+    environment.getScheduler().schedule(environment.drawDelay(maxPause), this::readNextPage);
   }
 
   private void checkTransient(CedarlineException error) {

@@ -39,14 +39,20 @@ public final class RepeatedSearches {
 
   private final Environment environment;
   private final History history;
+  private boolean hasSentSearches;
 
   public RepeatedSearches(Environment environment, History history) {
     this.environment = environment;
     this.history = history;
   }
 
+  public boolean hasSentSearches() {
+    return hasSentSearches;
+  }
+
   /** Sends each search, at times after a refresh. */
   public void sendSearches() {
+    hasSentSearches = true;
     long startNanos = environment.getScheduler().getNanoTime();
     if (environment.getRandom().nextInt(8) > 0) {
       QUERIES.forEach(query -> sendSearch(query, startNanos - Clients.MAX_STALENESS.toNanos()));
@@ -58,7 +64,7 @@ public final class RepeatedSearches {
                 .resolve(state -> IndexNames.resolveSingle(state, INDEX))
                 .thenCompose(index -> node.getDocuments().refresh(index, REQUEST_TIMEOUT)),
         _ -> QUERIES.forEach(query -> sendSearch(query, startNanos)),
-        _ -> {});
+        Clients::checkReadError);
   }
 
   private void sendSearch(PageQuery query, long earliestNanos) {
@@ -85,7 +91,7 @@ public final class RepeatedSearches {
                   earliestNanos,
                   environment.getScheduler().getNanoTime()));
         },
-        _ -> {});
+        Clients::checkReadError);
   }
 
   private static void checkSum(SearchRequest request, SearchResponse response) {

@@ -1,0 +1,55 @@
+# Checks that could not fail
+
+A model's review of 0.4.0 found checks that no fault of the product could break, and five tests that had been eased.
+Each check below was tried on a planted bug, in a temporary build.
+
+## Searches in the simulator
+
+**Problem.** The clients dropped every error of a search, and the final check read each replica's Lucene index directly. A cluster that answered
+every search with 503, or that never used a maintained result, passed.
+
+**Change.** A read may fail only with 429, 503 or 504. After healing, each node must answer a search within 10 s, and its hits go into the checked
+history. A seed with repeated searches must get a maintained result.
+
+| Planted bug | Caught by `PROGRESS_AFTER_HEALING` |
+|---|---|
+| One node answers every search with 503 | 6 of 6 seeds |
+| The result cache never returns a maintained result | 2 of 20 seeds; one seed in eight has repeated searches |
+
+## Writes without a majority
+
+**Problem.** `P5_NO_WRITES_WITHOUT_MAJORITY` covered only periods in which every link was cut. No replica then reaches another, so a leader that
+counted a search replica or a learner passed.
+
+| Option | Result |
+|---|---|
+| Record an outage for each shard without a majority | Not built. A split leaves a majority on one side, so the shard has no outage while its former leader acknowledges on the other. |
+| Read the voters' logs at the acknowledgement | Not built. A disk fault or a split between the commit and the response removes the evidence. |
+| Check the coordinator's paths (`MajorityCheck`) | Chosen. A new write must not be saved through a node from which a majority of the voters has been down or cut off since the request began. |
+
+The check accepts any membership that a reachable replica had at the start or the end of the request. It skips seeds with a duplicate node.
+The action `voter-partition` leaves a leader with only its search replicas, which random splits seldom do.
+
+| Planted bug | Result |
+|---|---|
+| The leader counts search replicas towards its quorum | No write was acknowledged wrongly. Stale reads or feed cursors failed 1 of 60 seeds, and 7 of 70 with `voter-partition`. |
+| The same, and search replicas get uncommitted entries | `P5_NO_WRITES_WITHOUT_MAJORITY` in 11 of 24 seeds |
+
+**Wrong guess.** The first row seemed to show that the new check was dead. But search replicas get only committed entries, so counting them cannot commit one.
+
+## Promises that `verify` did not exercise
+
+A run with 0 checks of `MAJORITY` printed `PASSED`. Its last line now names each such promise. The exit code stays 0, because a run with `--url`
+can never exercise `MAJORITY`, and a run with chosen `--faults` need not.
+
+## Eased tests
+
+| Test | Now | What the stricter test found |
+|---|---|---|
+| `VerifyIT` omitted the faults of search nodes | A third run has two search nodes and those faults. | Nothing |
+| 30 seeds with search replicas | 100 again | Nothing |
+| The simulator's pull reader shortened its pauses during a slow snapshot | Reverted | Nothing in seeds 1 to 3,000 |
+| `SearchCluster` ran for 20 ms before each of its tests | Only the four tests that need recovered epochs wait. search-20 has its own expected failure. | [search-25](bugs/search-25-cancelled-search-stalls-equal-searches.md) |
+
+search-20 stays open. Ending the recovery with a majority's answers would remove its second, but the silent node can be the only one that has the epochs,
+and pages would then repeat hits.
