@@ -132,6 +132,8 @@ class AccessControlIT {
           admin | GET    | /_backup/cursor                 |
           admin | PUT    | /restored/_restore              | {}
           admin | POST   | /_restore/uuid/_page            | {}
+          admin | POST   | /_restore/_tasks                | {}
+          admin | GET    | /listings/_backup/_tasks        |
           admin | POST   | /_restore/uuid/_finish          |
           admin | GET    | /_security/users                |
           admin | PUT    | /_security/api_keys/another     | {"roles":["admin"]}

@@ -67,6 +67,8 @@ final class IndexBackup {
           description.path("feature_level").asInt() < FeatureLevel.THIRD
               ? null
               : backup.fetchLoads();
+      TaskBackup tasks =
+          TaskBackup.begin(transfer, name, description.path("feature_level").asInt());
       JsonNode cursors = description.path("cursors");
       transfer.runParts(
           cursors.size(),
@@ -77,7 +79,8 @@ final class IndexBackup {
           firstLoads == null
               ? null
               : Json.MAPPER.valueToTree(LoadRecord.mergeSnapshots(firstLoads, backup.fetchLoads()));
-      return backup.createEntry(description, aliases, loads, consumers, directory, indexNumber);
+      return backup.createEntry(
+          description, aliases, loads, tasks.readEntries(), consumers, directory, indexNumber);
     }
   }
 
@@ -124,6 +127,7 @@ final class IndexBackup {
       JsonNode firstDescription,
       JsonNode aliases,
       @Nullable JsonNode loads,
+      @Nullable JsonNode tasks,
       List<JsonNode> consumers,
       BackupDirectory directory,
       int indexNumber)
@@ -143,6 +147,7 @@ final class IndexBackup {
             description.get("write_histories"),
             joinFeeds(backlogs, description.withObjectProperty("feeds")),
             loads,
+            tasks,
             updateStatuses(consumers, indexName),
             documentCount,
             partCount,

@@ -67,6 +67,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
         json.get("write_histories"),
         json.get("feeds"),
         json.get("loads"),
+        json.get("tasks"),
         json.required("consumers").valueStream().toList(),
         json.required("document_count").asLong(),
         json.required("part_count").asInt(),
@@ -84,6 +85,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
    * @param writeHistories by alias, the former write indices that may hold the outcome of a retry
    * @param feeds by consumer UUID, the part with its undelivered events, and what its status omits
    * @param loads the records of loaded files before the first page; null below feature level 3
+   * @param tasks the keyed by-query tasks after the last page; null below feature level 4
    * @param consumers those of the backup's start, each with its status after the index's last page
    * @param nextSequence above every sequence number in the backup
    * @param keyWatermark the outcome of an idempotency key dated below this may be missing
@@ -98,6 +100,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode writeHistories,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode feeds,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode loads,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode tasks,
       List<JsonNode> consumers,
       long documentCount,
       int partCount,

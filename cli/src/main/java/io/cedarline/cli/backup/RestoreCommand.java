@@ -212,6 +212,7 @@ public final class RestoreCommand implements Callable<Integer> {
         restore.restoreReferences(Instant.parse(manifest.endTime()), featureLevel);
       }
     }
+    TaskBackup.restoreTasks(transfer, restores, command.commandLine().getOut());
     for (IndexRestore restore : restores) {
       restore.openIndex(command.commandLine().getOut());
     }

@@ -14,16 +14,10 @@ import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ByQueryState.Result;
 import io.cedarline.metadata.state.ByQueryState.Target;
 import io.cedarline.metadata.state.ClusterState;
-import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.Task;
-import io.cedarline.shardhost.write.StoredOutcomes;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -33,7 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class ByQueryCommands {
   static final List<Class<? extends MetadataCommand>> TYPES =
       List.of(
-          StartByQuery.class, AdvanceByQuery.class, ControlByQuery.class, CompleteByQuery.class);
+          StartByQuery.class,
+          AdvanceByQuery.class,
+          ControlByQuery.class,
+          CompleteByQuery.class,
+          ImportByQuery.class,
+          ResumeByQuery.class);
 
   /** Both limits bound the cluster state, which every node stores whole after each change. */
   private static final int MAX_RUNNING_COUNT = 32;
@@ -41,7 +40,7 @@ final class ByQueryCommands {
   private static final int MAX_KEYED_COUNT = 5_000;
 
   /** A task can span indices, and neither blocks nor ends with another operation on one. */
-  private static final UUID NO_INDEX = new UUID(0, 0);
+  static final UUID NO_INDEX = new UUID(0, 0);
 
   private ByQueryCommands() {}
 
@@ -59,25 +58,30 @@ final class ByQueryCommands {
     public ClusterState apply(ClusterState state, long epochMillis) {
       RequestKey key = initial.requestKey();
       if (key != null
-          && listKeyedTasks(state, key.text(), key.requestDigest()).size() > earlierTaskCount) {
+          && KeyedTasks.findTasks(state, key.text(), key.requestDigest()).tasks().size()
+              > earlierTaskCount) {
         return state;
       }
       checkAdmission(state, key != null, epochMillis);
       return state.toBuilder()
-          .putTask(
-              new Task(
-                  taskId,
-                  type,
-                  NO_INDEX,
-                  expression,
-                  0,
-                  epochMillis,
-                  computeProgress(initial),
-                  null,
-                  null,
-                  initial))
+          .putTask(createRunningTask(taskId, type, expression, initial, epochMillis))
           .build();
     }
+  }
+
+  static Task createRunningTask(
+      String taskId, Task.Type type, String expression, ByQueryState state, long epochMillis) {
+    return new Task(
+        taskId,
+        type,
+        NO_INDEX,
+        expression,
+        0,
+        epochMillis,
+        computeProgress(state),
+        null,
+        null,
+        state);
   }
 
   /**
@@ -95,12 +99,21 @@ final class ByQueryCommands {
             if (next.number() != current.checkpoint().number() + 1) {
               return task;
             }
-            ByQueryState advanced =
-                current.withCheckpoint(
-                    current.isStopped() ? current.checkpoint().createIdleSuccessor() : next,
-                    increment);
+            ByQueryState advanced = advanceState(current);
             return task.withByQuery(advanced).withProgress(computeProgress(advanced));
           });
+    }
+
+    private ByQueryState advanceState(ByQueryState current) {
+      Plan plan = Objects.requireNonNull(current.plan());
+      Checkpoint accepted = current.isStopped() ? current.checkpoint().createIdleSuccessor() : next;
+      if (plan.findReplay() == null) {
+        return current.withCheckpoint(accepted, increment);
+      }
+      Replay replay = new Replay(plan.findReplay());
+      return current.checkpoint().targetIndex() == plan.targets().size() && !current.isStopped()
+          ? replay.finishReplay(current)
+          : current.withCheckpoint(accepted, replay.selectFailures(increment));
     }
   }
 
@@ -128,32 +141,34 @@ final class ByQueryCommands {
   record CompleteByQuery(String taskId) implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
-      return updateRunningTask(
-          state,
-          taskId,
-          (task, last) -> {
-            ByQueryState current = addUnseenConflicts(last);
-            String phase =
-                current.cancelled()
-                    ? "cancelled"
-                    : current.result().failures().isEmpty() ? "done" : "failed";
-            return task.withByQuery(current.withoutPlan())
-                .withProgress(
-                    Task.Progress.of(
-                        phase, phase.equals("done") ? 1 : task.progress().fraction(), 0, 0))
-                .complete(epochMillis, null);
-          });
+      return FinalScans.dropOldestScans(
+          updateRunningTask(
+              state,
+              taskId,
+              (task, last) -> {
+                ByQueryState current = addUnseenConflicts(last);
+                return task.withByQuery(current.withoutPlan(FinalScans.createScan(current, state)))
+                    .withProgress(computeFinalProgress(current))
+                    .complete(epochMillis, null);
+              }));
     }
+  }
+
+  static Task.Progress computeFinalProgress(ByQueryState state) {
+    return state.isStopped()
+        ? Task.Progress.of(
+            state.cancelled() ? "cancelled" : "failed", computeProgress(state).fraction(), 0, 0)
+        : Task.Progress.of("done", 1, 0, 0);
   }
 
   /**
    * After a complete scan, each match of the start that is not counted was edited or deleted. Only
-   * a pinned plan has a total without later documents.
+   * a pinned plan has a total without later documents, and a backup may lack some of its matches.
    */
   private static ByQueryState addUnseenConflicts(ByQueryState state) {
     Plan plan = Objects.requireNonNull(state.plan());
     long unseenCount = state.totalCount() - state.result().countDocuments();
-    if (unseenCount <= 0 || state.isStopped() || plan.targets().getFirst().pin() == null) {
+    if (unseenCount <= 0 || state.isStopped() || !plan.isPinned() || plan.restoration() != null) {
       return state;
     }
     Failure failure =
@@ -183,70 +198,6 @@ final class ByQueryCommands {
     double finishedCount = (double) state.result().countDocuments();
     return Task.Progress.of(
         "writing", Math.min(1, finishedCount / Math.max(1, state.totalCount())), 0, 0);
-  }
-
-  /** Lists the oldest first. Throws a 422 if one has another {@code requestDigest}. */
-  static List<Task> listKeyedTasks(ClusterState state, String keyText, String requestDigest) {
-    List<Task> tasks = new ArrayList<>();
-    for (Task task : state.tasks().values()) {
-      RequestKey key = task.byQuery() == null ? null : task.byQuery().requestKey();
-      if (key != null && key.text().equals(keyText)) {
-        if (!key.requestDigest().equals(requestDigest)) {
-          throw new CedarlineException(
-              StoredOutcomes.KEY_REUSED,
-              "idempotency key [%s] was already used for the different request of task [%s]"
-                  .formatted(keyText, task.id()));
-        }
-        tasks.add(task);
-      }
-    }
-    tasks.sort(Comparator.comparingLong(Task::startMillis));
-    return tasks;
-  }
-
-  /**
-   * Returns those of {@code indices} that were restored to replace an index of {@code keyedTasks},
-   * and so may lack their changes.
-   */
-  static List<IndexMetadata> listReplacements(List<Task> keyedTasks, List<IndexMetadata> indices) {
-    Set<UUID> coveredUuids = new HashSet<>();
-    Set<UUID> missingOriginalUuids = new HashSet<>();
-    for (Task task : keyedTasks) {
-      RequestKey key = Objects.requireNonNull(Objects.requireNonNull(task.byQuery()).requestKey());
-      coveredUuids.addAll(key.indexUuids());
-      missingOriginalUuids.addAll(key.originalUuids());
-    }
-    indices.stream()
-        .filter(index -> coveredUuids.contains(index.uuid()))
-        .forEach(index -> missingOriginalUuids.remove(index.findOriginalUuid()));
-    return indices.stream()
-        .filter(index -> missingOriginalUuids.contains(index.findOriginalUuid()))
-        .toList();
-  }
-
-  /**
-   * Throws a 422 if an index of {@code keyedTasks} is gone without a restore, and one of {@code
-   * indices} is new to them, because their counts would then seem to describe that one.
-   */
-  static void rejectSuccessors(
-      List<Task> keyedTasks, List<IndexMetadata> indices, ClusterState state) {
-    Set<UUID> originalUuids = new HashSet<>();
-    for (Task task : keyedTasks) {
-      originalUuids.addAll(
-          Objects.requireNonNull(Objects.requireNonNull(task.byQuery()).requestKey())
-              .originalUuids());
-    }
-    Set<UUID> existingUuids = new HashSet<>();
-    state.indices().values().forEach(index -> existingUuids.add(index.findOriginalUuid()));
-    for (IndexMetadata index : indices) {
-      if (!originalUuids.contains(index.findOriginalUuid())
-          && !existingUuids.containsAll(originalUuids)) {
-        throw new CedarlineException(
-            StoredOutcomes.KEY_REUSED,
-            "the idempotency key belongs to task [%s], which ran on an index that has been deleted, and not on index [%s]; use a new key"
-                .formatted(keyedTasks.getLast().id(), index.name()));
-      }
-    }
   }
 
   static void checkAdmission(ClusterState state, boolean hasKey, long epochMillis) {

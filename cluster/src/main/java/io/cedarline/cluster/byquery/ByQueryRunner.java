@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -137,9 +138,12 @@ final class ByQueryRunner {
     if (!state.checkpoint().batch().isEmpty()) {
       return writeBatch(state, plan, cluster);
     }
-    if (state.cancelled()
-        || state.checkpoint().targetIndex() == plan.targets().size()
-        || countAllowedWrites(state, state.result()) <= 0) {
+    boolean isScanned = state.checkpoint().targetIndex() == plan.targets().size();
+    if (isScanned && plan.findReplay() != null && !state.isStopped()) {
+      // The command replaces this checkpoint by the end of the replay.
+      return submitCheckpoint(Result.EMPTY, state.checkpoint().createIdleSuccessor());
+    }
+    if (state.cancelled() || isScanned || countAllowedWrites(state, state.result()) <= 0) {
       return completeTask(plan);
     }
     long delayMillis = Math.min(THROTTLE_POLL_MILLIS, computeThrottleDelayMillis(state));
@@ -165,11 +169,14 @@ final class ByQueryRunner {
             - TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - batchStartNanos);
   }
 
-  /** The total is at most {@code max_docs}. */
+  /** The total is at most {@code max_docs}. A replay writes what the counts already include. */
   private static long countAllowedWrites(ByQueryState state, Result result) {
-    return result.failures().isEmpty()
-        ? state.totalCount() - result.changedCount() - result.noopCount()
-        : 0;
+    if (!result.failures().isEmpty()) {
+      return 0;
+    }
+    return Objects.requireNonNull(state.plan()).findReplay() != null
+        ? Long.MAX_VALUE
+        : state.totalCount() - result.changedCount() - result.noopCount();
   }
 
   /**
@@ -244,21 +251,27 @@ final class ByQueryRunner {
   private Checkpoint createCheckpoint(
       ByQueryState state, Plan plan, Result result, List<Match> page) {
     Checkpoint current = state.checkpoint();
-    if (page.isEmpty()) {
-      return new Checkpoint(current.number() + 1, current.targetIndex() + 1, null, List.of(), "");
+    Replay replay = plan.findReplay() == null ? null : new Replay(plan.findReplay());
+    List<Match> matches = replay == null ? page : replay.limitPage(current.targetIndex(), page);
+    if (matches.isEmpty()) {
+      return Checkpoint.startTarget(current.number() + 1, current.targetIndex() + 1);
     }
+    Set<String> deferredIds =
+        replay == null ? Set.of() : replay.listDeferredIds(current.targetIndex());
     Target target = plan.targets().get(current.targetIndex());
     List<Match> batch = new ArrayList<>();
     String afterId = current.afterId();
     int idLength = 0;
-    for (Match match : page) {
+    for (Match match : matches) {
       if (batch.size() >= countAllowedWrites(state, result) || idLength >= MAX_BATCH_ID_LENGTH) {
         break;
       }
       afterId = match.id();
-      boolean isCreatedAfterStart =
-          match.firstVersion() && BatchWriter.isWrittenAfterStart(target, match);
-      if (!isCreatedAfterStart) {
+      // Version 1 may also be an edit, which the end of the scan then counts.
+      boolean isSkipped =
+          (replay != null || match.firstVersion())
+              && BatchWriter.isWrittenAfterStart(target, match);
+      if (!isSkipped && !deferredIds.contains(match.id())) {
         batch.add(match);
         idLength += match.id().length();
       }

@@ -6,6 +6,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.distributedsearch.SearchService;
@@ -18,6 +19,7 @@ import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
+import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.metadata.state.Task;
 import io.cedarline.metadata.task.TaskService;
 import io.cedarline.shard.mutation.IdempotencyKey;
@@ -25,10 +27,10 @@ import io.cedarline.shardhost.write.StoredOutcomes;
 import io.cedarline.writecoordination.DocumentCoordinator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,59 +79,103 @@ public final class ByQueryService {
       Requester requester,
       Duration timeout) {
     Deadline deadline = Deadline.after(clock, timeout);
-    String taskId = TaskService.generateTaskId(metadata);
     String keyText = request.idempotencyKey();
-    String digest = request.computeDigest();
-    Function<ClusterState, List<Task>> taskFinder =
-        state ->
-            keyText == null
-                ? Stream.ofNullable(state.tasks().get(taskId)).toList()
-                : ByQueryCommands.listKeyedTasks(state, keyText, digest);
     return metadata
         .readLatestState(timeout)
         .thenCompose(
             state -> {
               requester.checkCredential();
-              List<Task> earlierTasks = taskFinder.apply(state);
-              List<IndexMetadata> indices =
-                  earlierTasks.isEmpty()
-                      ? resolver.apply(state)
-                      : resolveReplacements(earlierTasks, state, resolver);
-              if (!earlierTasks.isEmpty() && indices.isEmpty()) {
-                return CompletableFuture.completedFuture(state);
-              }
-              ByQueryCommands.checkAdmission(state, keyText != null, clock.getEpochMillis());
-              return createInitialState(
-                      request,
-                      createRequestKey(keyText, digest, indices),
-                      indices,
-                      requester,
-                      deadline)
-                  .thenCompose(
-                      initial ->
-                          submitStart(
-                              new ByQueryCommands.StartByQuery(
-                                  taskId,
-                                  request.getType(),
-                                  request.expression(),
-                                  initial,
-                                  earlierTasks.size()),
-                              deadline));
-            })
-        .thenApply(state -> taskFinder.apply(state).getLast());
+              KeyedTasks earlier =
+                  keyText == null
+                      ? new KeyedTasks(List.of(), state)
+                      : KeyedTasks.findTasks(state, keyText, request.computeDigest());
+              return earlier.tasks().isEmpty()
+                  ? startNewTask(request, resolver.apply(state), earlier, requester, deadline)
+                  : answerRetry(
+                      request, resolveLeniently(resolver, state), earlier, requester, deadline);
+            });
   }
 
-  private static List<IndexMetadata> resolveReplacements(
-      List<Task> tasks, ClusterState state, Function<ClusterState, List<IndexMetadata>> resolver) {
-    List<IndexMetadata> indices;
+  /** A retry gets its task also after the index's deletion. */
+  private static List<IndexMetadata> resolveLeniently(
+      Function<ClusterState, List<IndexMetadata>> resolver, ClusterState state) {
     try {
-      indices = resolver.apply(state);
-    } catch (CedarlineException _) {
-      // A retry gets its task also after the index's deletion.
+      return resolver.apply(state);
+    } catch (CedarlineException e) {
+      if (e.getType().equals(IndexMetadata.RESTORING)) {
+        throw e;
+      }
       return List.of();
     }
-    ByQueryCommands.rejectSuccessors(tasks, indices, state);
-    return ByQueryCommands.listReplacements(tasks, indices);
+  }
+
+  private CompletableFuture<Task> answerRetry(
+      ByQueryRequest request,
+      List<IndexMetadata> indices,
+      KeyedTasks earlier,
+      Requester requester,
+      Deadline deadline) {
+    earlier.rejectSuccessors(indices);
+    List<Task> selected = earlier.selectTasks(indices);
+    List<IndexMetadata> replacements = earlier.listReplacements(indices);
+    CompletableFuture<Task> answer = CompletableFuture.completedFuture(selected.getLast());
+    for (Task task : selected) {
+      if (Objects.requireNonNull(task.byQuery()).awaitsRetry() && earlier.hasIndex(task)) {
+        ResumeByQuery command =
+            new ResumeByQuery(
+                task.id(),
+                request.toSpec(),
+                request.documentsPerSecond(),
+                findCredentialName(requester, earlier.state()));
+        answer =
+            answer
+                .thenCompose(_ -> metadata.submit(command, deadline.getRemaining()))
+                .thenApply(state -> getByQueryTask(state, task.id()));
+      }
+    }
+    return replacements.isEmpty()
+        ? answer
+        : answer.thenCompose(
+            _ -> startNewTask(request, replacements, earlier, requester, deadline));
+  }
+
+  private CompletableFuture<Task> startNewTask(
+      ByQueryRequest request,
+      List<IndexMetadata> indices,
+      KeyedTasks earlier,
+      Requester requester,
+      Deadline deadline) {
+    String taskId = TaskService.generateTaskId(metadata);
+    String keyText = request.idempotencyKey();
+    String digest = request.computeDigest();
+    ByQueryCommands.checkAdmission(earlier.state(), keyText != null, clock.getEpochMillis());
+    return createInitialState(
+            request, createRequestKey(keyText, digest, indices), indices, requester, deadline)
+        .thenCompose(
+            initial ->
+                submitStart(
+                    new ByQueryCommands.StartByQuery(
+                        taskId,
+                        request.getType(),
+                        request.expression(),
+                        initial,
+                        earlier.tasks().size()),
+                    deadline))
+        .thenApply(
+            state ->
+                keyText == null
+                    ? getByQueryTask(state, taskId)
+                    : KeyedTasks.findTasks(state, keyText, digest).tasks().getLast());
+  }
+
+  /** The key of the configuration is no stored credential, and no request can delete it. */
+  private static @Nullable String findCredentialName(Requester requester, ClusterState state) {
+    String name = requester.getName();
+    return state.featureLevel() >= FeatureLevel.FOURTH
+            && name != null
+            && state.credentials().containsKey(name)
+        ? name
+        : null;
   }
 
   private CompletableFuture<ClusterState> submitStart(
@@ -199,7 +245,11 @@ public final class ByQueryService {
                         state -> {
                           requester.checkCredential();
                           return planner.createPlan(
-                              request.toSpec(), targets, requester.getName(), state, deadline);
+                              request.toSpec(),
+                              targets,
+                              findCredentialName(requester, state),
+                              state,
+                              deadline);
                         }))
         .thenApply(
             counted ->
@@ -210,7 +260,37 @@ public final class ByQueryService {
                     false,
                     ByQueryState.Result.EMPTY,
                     counted.plan(),
-                    ByQueryState.Checkpoint.INITIAL));
+                    ByQueryState.Checkpoint.INITIAL,
+                    null));
+  }
+
+  /** Completes with the keyed tasks of an index, as of a time after the call. */
+  public CompletableFuture<List<ExportedTask>> exportTasks(String indexName, Duration timeout) {
+    return metadata
+        .readLatestState(timeout)
+        .thenApply(
+            state ->
+                ExportedTask.listTasks(
+                    requireFourthLevel(state),
+                    IndexNames.resolveSingle(state, indexName),
+                    clock.getEpochMillis()));
+  }
+
+  public CompletableFuture<Void> importTasks(ImportByQuery command, Duration timeout) {
+    return metadata
+        .resolve(ByQueryService::requireFourthLevel)
+        .thenCompose(_ -> metadata.submit(command, timeout))
+        .thenAccept(_ -> {});
+  }
+
+  private static ClusterState requireFourthLevel(ClusterState state) {
+    if (state.featureLevel() < FeatureLevel.FOURTH) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "a backup of by-query tasks requires feature level %d, but the cluster is at level %d"
+              .formatted(FeatureLevel.FOURTH, state.featureLevel()));
+    }
+    return state;
   }
 
   /** Completes once no further batch can start. The task completes after its current batch. */

@@ -101,16 +101,9 @@ record TaskPlanner(
   CompletableFuture<CountedPlan> createPlan(
       Spec spec,
       List<Target> targets,
-      @Nullable String principalName,
+      @Nullable String credentialName,
       ClusterState state,
       Deadline deadline) {
-    // The key of the configuration is no stored credential, and cannot be deleted through the API.
-    String credentialName =
-        state.featureLevel() >= FeatureLevel.FOURTH
-                && principalName != null
-                && state.credentials().containsKey(principalName)
-            ? principalName
-            : null;
     CompletableFuture<CountedPlan> result =
         Futures.collectAll(
                 targets.stream()
@@ -120,7 +113,8 @@ record TaskPlanner(
             .thenApply(
                 _ ->
                     new CountedPlan(
-                        new Plan(spec, List.of(), clock.getEpochMillis(), credentialName), 0));
+                        new Plan(spec, List.of(), clock.getEpochMillis(), credentialName, null),
+                        0));
     // One search at a time, because a pattern can name more indices than a node admits searches.
     for (Target target : targets) {
       result = result.thenComposeAsync(counted -> addTarget(counted, target, state), executor);

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param totalCount the matches at the start, but at most {@code max_docs}
  * @param documentsPerSecond negative without a throttle
  * @param plan null once the task has completed
+ * @param scan null unless a keyed task has completed at feature level 4, and is among the latest
  */
 public record ByQueryState(
     @Nullable RequestKey requestKey,
@@ -36,7 +37,8 @@ public record ByQueryState(
     boolean cancelled,
     Result result,
     @Nullable Plan plan,
-    Checkpoint checkpoint) {
+    Checkpoint checkpoint,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Scan scan) {
 
   /**
    * The completed task answers retries with {@code text} and {@code requestDigest} for {@code
@@ -117,16 +119,42 @@ public record ByQueryState(
    * Every search of the task evaluates {@code now} as {@code nowMillis}.
    *
    * @param credentialName the stored credential that started the task; null below feature level 4
+   * @param restoration null unless the task continues one of a backup
    */
   public record Plan(
       Spec spec,
       List<Target> targets,
       long nowMillis,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String credentialName) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String credentialName,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restoration restoration) {
     public Plan withTargets(List<Target> newTargets) {
-      return new Plan(spec, newTargets, nowMillis, credentialName);
+      return new Plan(spec, newTargets, nowMillis, credentialName, restoration);
+    }
+
+    @JsonIgnore
+    public boolean isPinned() {
+      return targets.stream().allMatch(target -> target.pin != null);
+    }
+
+    /** Returns the restoration while its replay lasts. */
+    public @Nullable Restoration findReplay() {
+      return restoration != null && restoration.replaying ? restoration : null;
     }
   }
+
+  /**
+   * The state of the original task after the backup's last page, which applies once the changes up
+   * to {@code end} are replayed.
+   */
+  public record Restoration(
+      Checkpoint end, boolean cancelled, List<Failure> failures, boolean replaying) {}
+
+  /**
+   * What a completed task has covered. A backup that the task overlapped needs it.
+   *
+   * @param awaitsRetry whether the task is restored from such a backup, and has not run since
+   */
+  public record Scan(Plan plan, Checkpoint position, boolean awaitsRetry) {}
 
   /** A document, with the sequence number of the version that matched. */
   public record Match(String id, long sequence, boolean firstVersion) {}
@@ -148,6 +176,14 @@ public record ByQueryState(
       List<Match> batch,
       String generatedKey) {
     public static final Checkpoint INITIAL = new Checkpoint(0, 0, null, List.of(), "");
+
+    public static Checkpoint startTarget(long number, int targetIndex) {
+      return new Checkpoint(number, targetIndex, null, List.of(), "");
+    }
+
+    public Checkpoint withNumberAndTarget(long newNumber, int newTargetIndex) {
+      return new Checkpoint(newNumber, newTargetIndex, afterId, batch, generatedKey);
+    }
 
     /** Returns the next checkpoint at the same position, without a batch. */
     public Checkpoint createIdleSuccessor() {
@@ -187,6 +223,18 @@ public record ByQueryState(
       return new Result(0, 0, 0, 0, 0, 0, 0, List.of(failure));
     }
 
+    public Result withFailures(List<Failure> newFailures) {
+      return new Result(
+          changedCount,
+          noopCount,
+          conflictCount,
+          batchCount,
+          writeRetryCount,
+          searchRetryCount,
+          throttledMillis,
+          newFailures);
+    }
+
     public long countDocuments() {
       return changedCount + noopCount + conflictCount;
     }
@@ -214,7 +262,7 @@ public record ByQueryState(
 
   public ByQueryState withControls(double newDocumentsPerSecond, boolean isCancelled) {
     return new ByQueryState(
-        requestKey, totalCount, newDocumentsPerSecond, isCancelled, result, plan, checkpoint);
+        requestKey, totalCount, newDocumentsPerSecond, isCancelled, result, plan, checkpoint, scan);
   }
 
   public ByQueryState withCheckpoint(Checkpoint next, Result increment) {
@@ -225,16 +273,28 @@ public record ByQueryState(
         cancelled,
         result.addResult(increment),
         plan,
-        next);
+        next,
+        scan);
   }
 
   public ByQueryState withPlan(Plan newPlan) {
     return new ByQueryState(
-        requestKey, totalCount, documentsPerSecond, cancelled, result, newPlan, checkpoint);
+        requestKey, totalCount, documentsPerSecond, cancelled, result, newPlan, checkpoint, scan);
   }
 
-  public ByQueryState withoutPlan() {
+  public boolean awaitsRetry() {
+    return scan != null && scan.awaitsRetry;
+  }
+
+  public ByQueryState withoutPlan(@Nullable Scan finalScan) {
     return new ByQueryState(
-        requestKey, totalCount, documentsPerSecond, cancelled, result, null, Checkpoint.INITIAL);
+        requestKey,
+        totalCount,
+        documentsPerSecond,
+        cancelled,
+        result,
+        null,
+        Checkpoint.INITIAL,
+        finalScan);
   }
 }

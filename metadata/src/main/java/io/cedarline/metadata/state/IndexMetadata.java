@@ -40,7 +40,7 @@ public record IndexMetadata(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RestoreSource restoreSource,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<LoadRecord> loads) {
-  private static final ErrorType RESTORING = new ErrorType(409, "index_restoring_exception");
+  public static final ErrorType RESTORING = new ErrorType(409, "index_restoring_exception");
 
   /**
    * Marks an index that may hold outcomes under the ids that feature level 1 derives for bulk items

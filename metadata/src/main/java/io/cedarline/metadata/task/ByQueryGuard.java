@@ -63,17 +63,23 @@ public record ByQueryGuard(ClusterState previous, ClusterState next, boolean isR
             ErrorType.FORBIDDEN,
             "credential [%s], which started the task, was deleted or has lost role [read] or [write]"
                 .formatted(name));
-    if (!previous.tasks().containsKey(task.id())) {
+    if (isStart(task)) {
       throw error;
     }
     return state.withCheckpoint(
         state.checkpoint(), Result.ofFailure(Failure.of(task.indexName(), null, error)));
   }
 
+  /** A restored task is stored as completed until a retry starts it. */
+  private boolean isStart(Task task) {
+    Task stored = previous.tasks().get(task.id());
+    return stored == null || stored.isCompleted();
+  }
+
   private Target protectTarget(Task task, Plan plan, Target target) {
     IndexMetadata before = previous.findIndex(target.indexUuid()).orElse(null);
     IndexMetadata after = next.findIndex(target.indexUuid()).orElse(null);
-    boolean isStart = !previous.tasks().containsKey(task.id());
+    boolean isStart = isStart(task);
     if (before == null
         || after == null
         || (!isStart && before.getDefinitions().equals(after.getDefinitions()))) {
@@ -96,7 +102,7 @@ public record ByQueryGuard(ClusterState previous, ClusterState next, boolean isR
     if (!survivesRollover(plan, target, pinned, index)) {
       throw new CedarlineException(
           Task.CONFLICT,
-          "a rollover of index [%s] could change what the query matches%s; repeat the request after the rollover"
+          "a rollover of index [%s] could change what the query matches%s; after the rollover, repeat the request, with a new key if the task is from a backup"
               .formatted(index.name(), describeLevel(target)));
     }
   }

@@ -30,6 +30,7 @@ import io.cedarline.server.operations.BootstrapRoutes;
 import io.cedarline.server.operations.ClockRoutes;
 import io.cedarline.server.operations.FeatureLevelRoutes;
 import io.cedarline.server.operations.FenceRoutes;
+import io.cedarline.server.operations.TaskBackupRoutes;
 import io.cedarline.server.operations.TaskRoutes;
 import io.cedarline.server.placement.NodeRoutes;
 import io.cedarline.server.search.PointInTimeRoutes;
@@ -80,6 +81,7 @@ final class Routes {
     new ByQueryRoutes(node.getByQuery(), node.getTasks(), node.getInfo()).register(router);
     new NodeRoutes(node.getPlacement(), node.getHealth()).register(router);
     new BootstrapRoutes(node).register(router);
+    new TaskBackupRoutes(node.getByQuery()).register(router);
     new BackupRoutes(node.getBackups(), node.getFences()).register(router);
     new ConsoleRoutes(node.getFeed().getRecentEvents()).register(router);
     new MetricsRoutes(node).register(router);

@@ -1,0 +1,107 @@
+package io.cedarline.cluster.byquery;
+
+import io.cedarline.metadata.state.ByQueryState;
+import io.cedarline.metadata.state.ByQueryState.Checkpoint;
+import io.cedarline.metadata.state.ByQueryState.Failure;
+import io.cedarline.metadata.state.ByQueryState.Pin;
+import io.cedarline.metadata.state.ByQueryState.Plan;
+import io.cedarline.metadata.state.ByQueryState.RequestKey;
+import io.cedarline.metadata.state.ByQueryState.Restoration;
+import io.cedarline.metadata.state.ByQueryState.Result;
+import io.cedarline.metadata.state.ByQueryState.Scan;
+import io.cedarline.metadata.state.ByQueryState.Target;
+import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.IndexMetadata;
+import io.cedarline.metadata.state.Task;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A keyed task, as the backup of one of its indices holds it. It maps to JSON, from feature level
+ * 4.
+ *
+ * @param completed whether the task will write nothing more
+ * @param progress null if the task has no pin, or its scan is no longer stored
+ */
+public record ExportedTask(
+    String id,
+    Task.Type type,
+    String expression,
+    long durationMillis,
+    boolean completed,
+    String keyText,
+    String requestDigest,
+    long retentionMillis,
+    long totalCount,
+    boolean cancelled,
+    Result result,
+    @Nullable Progress progress) {
+
+  public ExportedTask {
+    if (Stream.of(id, type, expression, keyText, requestDigest, result).anyMatch(Objects::isNull)) {
+      throw new IllegalArgumentException(
+          "a task requires [id], [type], [expression], [keyText], [requestDigest] and [result]");
+    }
+  }
+
+  /**
+   * How far the task has come.
+   *
+   * @param plan has at most the target of the backup's index, with its definition
+   * @param scanOrder the indices of all targets, to which {@code position} refers
+   */
+  public record Progress(Plan plan, List<UUID> scanOrder, Checkpoint position) {}
+
+  /** Returns the tasks in {@code state} that cover {@code index} and answer retries. */
+  static List<ExportedTask> listTasks(ClusterState state, IndexMetadata index, long epochMillis) {
+    return state.tasks().values().stream()
+        .filter(task -> task.answersRetries(epochMillis))
+        .filter(task -> KeyedTasks.getKey(task).indexUuids().contains(index.uuid()))
+        .map(task -> exportTask(task, index))
+        .toList();
+  }
+
+  private static ExportedTask exportTask(Task task, IndexMetadata index) {
+    ByQueryState state = Objects.requireNonNull(task.byQuery());
+    RequestKey key = KeyedTasks.getKey(task);
+    Scan scan =
+        state.plan() == null ? state.scan() : new Scan(state.plan(), state.checkpoint(), false);
+    // The counts of a task that has not finished its replay are those of the restored task.
+    Restoration replay = scan == null ? null : scan.plan().findReplay();
+    List<Failure> failures = replay == null ? state.result().failures() : replay.failures();
+    return new ExportedTask(
+        task.id(),
+        task.type(),
+        task.indexName(),
+        task.endMillis() == null ? 0 : Math.max(0, task.endMillis() - task.startMillis()),
+        task.isCompleted() && !state.awaitsRetry(),
+        key.text(),
+        key.requestDigest(),
+        key.retentionMillis(),
+        state.totalCount(),
+        replay == null ? state.cancelled() : replay.cancelled(),
+        state.result().withFailures(failures),
+        scan == null || !scan.plan().isPinned()
+            ? null
+            : exportProgress(scan.plan(), replay == null ? scan.position() : replay.end(), index));
+  }
+
+  private static Progress exportProgress(Plan plan, Checkpoint position, IndexMetadata index) {
+    List<Target> targets =
+        plan.targets().stream()
+            .filter(target -> target.indexUuid().equals(index.uuid()))
+            .map(
+                target -> {
+                  Pin pin = Objects.requireNonNull(target.pin());
+                  return target.withPin(pin.withDefinition(target.findDefinition(index)));
+                })
+            .toList();
+    return new Progress(
+        new Plan(plan.spec(), targets, plan.nowMillis(), null, null),
+        plan.targets().stream().map(Target::indexUuid).toList(),
+        position);
+  }
+}

@@ -1,0 +1,263 @@
+package io.cedarline.cluster.guarantees;
+
+import static io.cedarline.cluster.guarantees.ByQueryFixture.BATCH_SIZE;
+import static io.cedarline.cluster.guarantees.ByQueryFixture.formatId;
+import static io.cedarline.cluster.guarantees.ByQueryFixture.parseQuotedJson;
+import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cluster.backup.BackupService;
+import io.cedarline.cluster.backup.RestoreSpec;
+import io.cedarline.cluster.byquery.ExportedTask;
+import io.cedarline.cluster.byquery.ImportByQuery;
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.metadata.state.ByQueryState;
+import io.cedarline.metadata.state.IndexMetadata;
+import io.cedarline.search.script.UpdateScript;
+import io.cedarline.shard.backup.ExportCursor;
+import io.cedarline.shard.backup.ExportPage;
+import io.cedarline.shard.mutation.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** After a restore, a key finishes its task within the bounds of the first request. */
+class ByQueryRestoreTest {
+  private static final int DOCUMENT_COUNT = 40;
+  private static final int MAX_DOCUMENT_COUNT = 30;
+  private static final String QUERY = "{'match':{'title':'sofa'}}";
+  private static final Operation INCREMENT =
+      Operation.Update.ofScript(
+          UpdateScript.encodeScript(parseQuotedJson("{'source':'ctx._source.likes += 1'}")),
+          null,
+          false,
+          false);
+
+  private final ByQueryFixture fixture = createFixture();
+  private final SimulatedCluster cluster = fixture.cluster;
+
+  /** When the task runs, in relation to the backup. */
+  enum Overlap {
+    ENDS_BEFORE,
+    ENDS_DURING,
+    SPANS,
+    STARTS_DURING,
+    INSIDE
+  }
+
+  private static ByQueryFixture createFixture() {
+    ByQueryFixture fixture =
+        new ByQueryFixture(
+            SimulatedCluster.start(1, 1),
+            "{'settings':{'number_of_shards':2,'number_of_replicas':0}}");
+    fixture.saveDocuments(DOCUMENT_COUNT, _ -> "{'title':'sofa','likes':0}");
+    fixture.key = "key";
+    fixture.maxDocumentCount = MAX_DOCUMENT_COUNT;
+    return fixture;
+  }
+
+  /** The steps of the commands {@code backup} and {@code restore} for one index. */
+  private final class Backup {
+    private final IndexMetadata source;
+    private final List<String> completedIds;
+    private final List<byte[]> pages = new ArrayList<>();
+    private final List<ExportedTask> tasks;
+
+    Backup(String name, Runnable afterPages) {
+      source = cluster.getState().indices().get(name);
+      completedIds =
+          exportTasks().stream().filter(ExportedTask::completed).map(ExportedTask::id).toList();
+      ExportCursor cursor = ExportCursor.startAt(new ShardId(source.uuid(), HashRange.ALL));
+      while (cursor != null) {
+        ExportPage page = cluster.await(fixture.getProcess().getBackups().exportPage(cursor));
+        pages.add(page.rows());
+        cursor = page.next();
+      }
+      afterPages.run();
+      tasks = exportTasks();
+    }
+
+    private List<ExportedTask> exportTasks() {
+      return cluster.await(fixture.getProcess().getByQuery().exportTasks(source.name(), TIMEOUT));
+    }
+
+    UUID importPages(String name) {
+      BackupService backups = fixture.getProcess().getBackups();
+      RestoreSpec.Definition definition =
+          new RestoreSpec.Definition(
+              "{\"index.number_of_shards\":3,\"index.number_of_replicas\":0}",
+              source.definition().mappingsJson());
+      var origin = new IndexMetadata.RestoreSource(source.uuid(), source.findOriginalUuid(), 1);
+      UUID uuid =
+          cluster.await(
+              backups.beginRestore(
+                  new RestoreSpec(name, definition, List.of(), 0, 0, 0, null, origin)));
+      pages.forEach(page -> cluster.await(backups.importPage(uuid, page)));
+      return uuid;
+    }
+
+    List<ImportByQuery.Entry> listEntries(UUID uuid) {
+      return tasks.stream()
+          .map(task -> new ImportByQuery.Entry(uuid, completedIds.contains(task.id()), task))
+          .toList();
+    }
+  }
+
+  private void replaceIndices(Backup... backups) {
+    for (Backup backup : backups) {
+      cluster.await(
+          fixture.getProcess().getIndices().deleteIndices(backup.source.name(), false, TIMEOUT));
+    }
+    restoreIndices("", backups);
+  }
+
+  private void restoreIndices(String suffix, Backup... backups) {
+    List<UUID> uuids = new ArrayList<>();
+    List<ImportByQuery.Entry> entries = new ArrayList<>();
+    for (Backup backup : backups) {
+      uuids.add(backup.importPages(backup.source.name() + suffix));
+      entries.addAll(backup.listEntries(uuids.getLast()));
+    }
+    cluster.await(
+        fixture.getProcess().getByQuery().importTasks(new ImportByQuery(entries), TIMEOUT));
+    uuids.forEach(uuid -> cluster.await(fixture.getProcess().getBackups().finishRestore(uuid)));
+  }
+
+  /** Returns with a batch in the checkpoint that is not counted yet. */
+  private void advanceTask(String taskId, int batchCount) {
+    cluster.await(fixture.getProcess().getByQuery().rethrottleTask(taskId, BATCH_SIZE, TIMEOUT));
+    cluster.awaitState(
+        state -> {
+          ByQueryState task = state.tasks().get(taskId).byQuery();
+          return task.result().batchCount() >= batchCount && !task.checkpoint().batch().isEmpty();
+        });
+  }
+
+  private Backup createBackup(Overlap overlap) {
+    if (overlap == Overlap.ENDS_BEFORE) {
+      runTask();
+    } else if (overlap == Overlap.ENDS_DURING || overlap == Overlap.SPANS) {
+      fixture.startTask(QUERY);
+    }
+    return new Backup(
+        INDEX,
+        () -> {
+          if (overlap == Overlap.SPANS || overlap == Overlap.STARTS_DURING) {
+            advanceTask(fixture.startTask(QUERY), 3);
+          } else {
+            runTask();
+          }
+        });
+  }
+
+  private ByQueryState.Result runTask() {
+    return fixture.finishTask(fixture.startTask(QUERY));
+  }
+
+  private static List<String> formatIds(int start, int end) {
+    return IntStream.range(start, end).mapToObj(ByQueryFixture::formatId).toList();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void deletionKeepsItsLimitAndSparesLaterDocuments(Overlap overlap) {
+    replaceIndices(createBackup(overlap));
+    fixture.index.write("a-new", "new", "{'title':'sofa'}");
+    fixture.refreshIndex();
+
+    ByQueryState.Result result = runTask();
+
+    assertThat(fixture.listIds())
+        .startsWith("a-new")
+        .hasSize(1 + DOCUMENT_COUNT - MAX_DOCUMENT_COUNT)
+        .containsAll(formatIds(MAX_DOCUMENT_COUNT, DOCUMENT_COUNT));
+    assertThat(result.changedCount()).isEqualTo(MAX_DOCUMENT_COUNT);
+    assertThat(result.failures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void incrementAppliesOnceAlsoAfterASecondRestore(Overlap overlap) {
+    fixture.operation = INCREMENT;
+    replaceIndices(createBackup(overlap));
+    replaceIndices(new Backup(INDEX, () -> fixture.startTask(QUERY)));
+
+    ByQueryState.Result result = runTask();
+
+    assertThat(fixture.searchIds("{'term':{'likes':1}}"))
+        .isEqualTo(formatIds(0, MAX_DOCUMENT_COUNT));
+    assertThat(result.changedCount()).isEqualTo(MAX_DOCUMENT_COUNT);
+    assertThat(result.conflictCount()).isZero();
+  }
+
+  @Test
+  void restoredTaskWaitsForItsKey() {
+    replaceIndices(createBackup(Overlap.SPANS));
+
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.listIds()).hasSize(DOCUMENT_COUNT - BATCH_SIZE);
+  }
+
+  @Test
+  void cancelledTaskEndsWhereItWasCancelled() {
+    Backup backup =
+        new Backup(
+            INDEX,
+            () -> {
+              String taskId = fixture.startTask(QUERY);
+              cluster.await(fixture.getProcess().getByQuery().cancelTask(taskId, TIMEOUT));
+              fixture.finishTask(taskId);
+            });
+    replaceIndices(backup);
+
+    String taskId = fixture.startTask(QUERY);
+    fixture.finishTask(taskId);
+
+    assertThat(fixture.getState(taskId).cancelled()).isTrue();
+    assertThat(fixture.listIds()).isEqualTo(formatIds(BATCH_SIZE, DOCUMENT_COUNT));
+  }
+
+  @Test
+  void copyDoesNotTakeTheKeyFromItsSource() {
+    fixture.expression = INDEX + "*";
+    String taskId = fixture.startTask(QUERY);
+    restoreIndices("-copy", new Backup(INDEX, () -> fixture.finishTask(taskId)));
+
+    assertThat(fixture.startTask(QUERY)).isEqualTo(taskId);
+  }
+
+  @Test
+  void taskOfTwoIndicesSharesItsLimit() {
+    String other = INDEX + "-other";
+    cluster.createIndex(other, "{\"settings\":{\"number_of_replicas\":0}}");
+    for (int i = 0; i < DOCUMENT_COUNT; i++) {
+      cluster.await(
+          TestDocuments.write(
+              fixture.getProcess(),
+              TestDocuments.createIndexItem(other, formatId(i), "{\"title\":\"sofa\"}", null)));
+    }
+    fixture.expression = INDEX + "*";
+    fixture.maxDocumentCount = DOCUMENT_COUNT + MAX_DOCUMENT_COUNT;
+    String taskId = fixture.startTask(QUERY);
+    replaceIndices(
+        new Backup(INDEX, () -> advanceTask(taskId, 2)),
+        new Backup(other, () -> advanceTask(taskId, 12)));
+
+    assertThat(runTask().changedCount()).isEqualTo(DOCUMENT_COUNT + MAX_DOCUMENT_COUNT);
+
+    fixture.expression = INDEX;
+    assertThat(fixture.listIds()).isEmpty();
+    fixture.expression = other;
+    assertThat(fixture.listIds()).isEqualTo(formatIds(MAX_DOCUMENT_COUNT, DOCUMENT_COUNT));
+  }
+}
