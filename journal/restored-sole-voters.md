@@ -19,7 +19,7 @@ and applied the next deltas to a state that the leader did not have.
 The entry is a complete state, which is an existing format. The receipts of the skipped versions are lost, so they count as evicted, and an older command gets a 504.
 A deposed leader can also see a later state, but its entry cannot commit. A sole voter without a leader now asks every known node, so the state arrives before a `trust-disk`, and also from a node that the old disk does not know.
 
-Open: `trust-disk` on the old disk while the peer is absent still forks, because states have no ancestry to compare. The manual says to empty that peer.
+Open: `trust-disk` on the old disk while the peer is absent still forks, because states have no ancestry to compare. The manual says to empty that peer. Release 0.5.0 [detects it](bugs/J9-forked-cluster-state.md).
 
 Tests: `OldDiskTest.soleMetadataVoterContinuesFromTheLaterStateOfItsPeer`, `MetadataImageTest`.
 

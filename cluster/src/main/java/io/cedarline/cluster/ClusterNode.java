@@ -162,8 +162,7 @@ public final class ClusterNode {
     metadata.registerCommand(RecordLoads.class);
     metadata.registerCommand(AdvanceLoad.class);
     metadata.registerCommand(DeleteLoadRecord.class);
-    formation =
-        new ClusterFormation(transport, localState, config.seeds(), info.incarnation().diskId());
+    formation = new ClusterFormation(transport, localState, config.seeds(), info);
     membershipCheck =
         new RouteMembershipCheck(
             info.id(),

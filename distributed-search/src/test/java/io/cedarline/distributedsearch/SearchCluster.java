@@ -282,7 +282,8 @@ final class SearchCluster implements AutoCloseable {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
-            new TreeMap<>());
+            new TreeMap<>(),
+            List.of());
     nodes.forEach(node -> node.stateListeners.forEach(listener -> listener.accept(state)));
   }
 

@@ -60,6 +60,7 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
                   .formatted(level.getAndSet(levelAfterFirstDescription));
           // An empty page consists of the checksum 0.
           case "/_backup/first" -> "{'page': 'AAAAAA=='}";
+          case "/items/_loads" -> "{'loads': []}";
           case "/items/_restore" -> "{'uuid': 'target'}";
           default -> "{}";
         };

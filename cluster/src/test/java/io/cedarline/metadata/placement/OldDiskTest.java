@@ -18,9 +18,12 @@ import io.cedarline.shard.event.Origin;
 import io.cedarline.storage.disk.AtomicFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old disks that the suspect rule alone does not stop. */
@@ -262,6 +265,46 @@ class OldDiskTest {
     }
     fixture.writeDocuments(5);
     fixture.checkFeedAndDocuments();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 5", "5, 1"})
+  void peerWithAStateThatTheTrustedVoterHasLostDoesNotRejoin(int lostCount, int laterCount) {
+    SimulatedCluster cluster = startClusterWithIdentityChecks(1);
+    SimulatedNode node = cluster.getNode(0);
+    PlacementTest.addNodes(cluster, 1);
+    SimulatedNode peer = cluster.getNode(1);
+    cluster.runFor(Duration.ofSeconds(10));
+    SimulatedNode.Backup backup = node.createBackup();
+    IntStream.range(0, lostCount).forEach(i -> cluster.createIndex("lost-" + i, 1));
+    peer.kill();
+    node.losePower();
+    node.restoreBackup(backup);
+    node.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.await(node.getProcess().getPlacement().trustDisk(node.getId(), TIMEOUT));
+    cluster.runFor(Duration.ofSeconds(10));
+    IntStream.range(0, laterCount)
+        .forEach(
+            i -> cluster.createIndex("later-" + i, "{\"settings\": {\"number_of_replicas\": 0}}"));
+
+    List<String> errors = new ArrayList<>();
+    peer.start();
+    peer.getRuntime()
+        .setFatalErrorHandler(
+            (message, _) -> {
+              errors.add(message);
+              peer.kill();
+            });
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(node.getProcess().getMetadata().getState().indices()).hasSize(laterCount);
+    if (lostCount == 0) {
+      assertThat(errors).isEmpty();
+      assertThat(peer.getProcess().getMetadata().getState().indices()).hasSize(laterCount);
+    } else {
+      assertThat(errors).singleElement().asString().contains("has continued from an earlier one");
+    }
   }
 
   @ParameterizedTest

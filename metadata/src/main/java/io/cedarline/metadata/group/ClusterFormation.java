@@ -49,6 +49,7 @@ public final class ClusterFormation {
 
   private final Transport transport;
   private final LocalState localState;
+  private final NodeInfo localNode;
   private final Map<NodeId, String> seeds;
   private final Map<NodeId, String> storedAddresses = new ConcurrentHashMap<>();
   private final Set<NodeId> askedNodes = ConcurrentHashMap.newKeySet();
@@ -57,12 +58,17 @@ public final class ClusterFormation {
   private final AtomicInteger discoveryCount = new AtomicInteger();
 
   public ClusterFormation(
-      Transport transport, LocalState localState, Map<NodeId, String> seeds, UUID diskId) {
+      Transport transport, LocalState localState, Map<NodeId, String> seeds, NodeInfo localNode) {
+    this.localNode = localNode;
     this.transport = transport;
     this.localState = localState;
     this.seeds = seeds;
-    joinPolicy = new JoinPolicy(diskId);
+    joinPolicy = new JoinPolicy(localNode.incarnation().diskId());
     seeds.forEach(transport::setAddress);
+  }
+
+  NodeInfo getLocalNode() {
+    return localNode;
   }
 
   /** Selects the cluster that this node joins, and throws if it belongs to another. */

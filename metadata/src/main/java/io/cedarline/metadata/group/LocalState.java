@@ -162,6 +162,10 @@ public final class LocalState {
     CompletableFuture<ClusterState> result = new CompletableFuture<>();
     loop.execute(
         () -> {
+          if (deltas.stream().anyMatch(this::divergesFromLatestState)) {
+            reportDivergence();
+            return;
+          }
           try {
             deltas.forEach(this::applyDelta);
             waiters.add(result);
@@ -174,6 +178,20 @@ public final class LocalState {
           writeLatestState();
         });
     return result;
+  }
+
+  private boolean divergesFromLatestState(StateDelta delta) {
+    return delta.clusterUuid().equals(latestState.clusterUuid())
+        && delta.versionGaps().stream().anyMatch(gap -> gap.contains(latestState.version()));
+  }
+
+  /** Either state may hold acknowledged changes, so only the operator can give one up. */
+  private void reportDivergence() {
+    String reason =
+        "this node has version %d of the cluster state, but the only metadata voter has continued from an earlier one, on an old disk. To keep the changes since then, empty this node's data directory. To keep this node's, stop the voter, restore its disk again, and start it while this node runs"
+            .formatted(latestState.version());
+    runtime.reportFatalError(
+        "cannot join the cluster: " + reason, new IllegalStateException(reason));
   }
 
   private void applyDelta(StateDelta delta) {

@@ -6,6 +6,7 @@ import io.cedarline.common.codec.Codec;
 import io.cedarline.metadata.group.MetadataProtocol.Rejection;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.StateDelta;
+import io.cedarline.metadata.state.VersionGap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,10 +65,13 @@ final class MetadataImage {
   }
 
   void apply(Change change) {
-    if (state.isFormed() && change.delta().version() > state.version() + 1) {
+    long version = change.delta().version();
+    if (state.isFormed()
+        && version > state.version() + 1
+        && !change.delta().versionGaps().contains(new VersionGap(state.version(), version))) {
       // The log has lost the skipped versions, with their receipts.
       receipts.clear();
-      evictedVersion = change.delta().version();
+      evictedVersion = version;
     }
     state = change.delta().migrateFirstLevel().applyTo(state);
     change.receipts().forEach(receipt -> receipts.put(receipt.requestId(), receipt));

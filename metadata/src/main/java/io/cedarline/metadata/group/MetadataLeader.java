@@ -5,6 +5,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.metadata.group.MetadataImage.Change;
@@ -20,7 +21,11 @@ import io.cedarline.metadata.routing.Failures;
 import io.cedarline.metadata.routing.NodeQueries;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
+import io.cedarline.metadata.state.NodeInfo;
+import io.cedarline.metadata.state.NodeMetadata;
+import io.cedarline.metadata.state.ShardRoute;
 import io.cedarline.metadata.state.StateDelta;
+import io.cedarline.metadata.state.VersionGap;
 import io.cedarline.metadata.task.ByQueryGuard;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicatedGroup;
@@ -54,6 +59,7 @@ final class MetadataLeader {
       Submission submission, MetadataCommand command, CompletableFuture<Receipt> receipt) {}
 
   private final Clock clock;
+  private final NodeInfo localNode;
   private final ReplicatedGroup group;
   private final MetadataImage image;
   private final Supplier<ClusterState> localState;
@@ -69,6 +75,7 @@ final class MetadataLeader {
   private int probingCount;
   private boolean proposing;
   private boolean stopped;
+  private boolean hasSkippedVersions;
 
   MetadataLeader(
       Clock clock,
@@ -79,6 +86,7 @@ final class MetadataLeader {
       Supplier<ClusterState> localState,
       Consumer<ClusterSnapshot> controllers) {
     this.clock = clock;
+    localNode = formation.getLocalNode();
     this.group = group;
     this.image = image;
     this.localState = localState;
@@ -206,6 +214,15 @@ final class MetadataLeader {
       proposing = true;
       return;
     }
+    if (mayRepeatVersions(base)) {
+      VersionGap gap = VersionGap.create(base.version(), clock.getEpochMillis());
+      ClusterState next =
+          base.toBuilder().addVersionGap(gap).build(base.clusterUuid(), gap.nextVersion());
+      group.propose(new Change(StateDelta.of(next), List.of()).encode());
+      proposing = true;
+      hasSkippedVersions = true;
+      return;
+    }
     ClusterState state = monitor.applyReports(base);
     if (queuedRequests.isEmpty() && state.equals(image.getState())) {
       return;
@@ -230,6 +247,26 @@ final class MetadataLeader {
     proposing = true;
     proposedRequests.addAll(queuedRequests);
     queuedRequests.clear();
+  }
+
+  /**
+   * Returns whether this node is the only voter, and has not led since a start that could not prove
+   * its disk current. An absent node may then have later versions than {@code state}.
+   */
+  private boolean mayRepeatVersions(ClusterState state) {
+    ShardRoute route = state.routes().get(ShardId.METADATA);
+    NodeMetadata registered = state.nodes().get(localNode.id());
+    return !hasSkippedVersions
+        && state.featureLevel() >= FeatureLevel.FOURTH
+        && state.version() > 0
+        && route != null
+        && route.getVoterNodes().equals(List.of(localNode.id()))
+        && registered != null
+        && !registered
+            .info()
+            .incarnation()
+            .continuityId()
+            .equals(localNode.incarnation().continuityId());
   }
 
   private ClusterState evaluate(Request request, ClusterState state, long version) {

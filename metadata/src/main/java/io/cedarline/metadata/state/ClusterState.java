@@ -28,6 +28,7 @@ import java.util.function.Predicate;
  * @param fenceVersions the fence that the shards of each index must log, if it has one
  * @param pendingFences the changes that are not yet acknowledged, by index
  * @param writeHistories by the name of a present or removed alias
+ * @param versionGaps oldest first; only from feature level 4
  */
 public record ClusterState(
     UUID clusterUuid,
@@ -43,7 +44,8 @@ public record ClusterState(
     NavigableMap<UUID, Long> deletedIndices,
     NavigableMap<UUID, Long> fenceVersions,
     NavigableMap<UUID, PendingFence> pendingFences,
-    NavigableMap<String, WriteHistory> writeHistories) {
+    NavigableMap<String, WriteHistory> writeHistories,
+    List<VersionGap> versionGaps) {
 
   /** The state of a node that belongs to no cluster. */
   public static final ClusterState EMPTY =
@@ -61,9 +63,11 @@ public record ClusterState(
           new TreeMap<>(),
           new TreeMap<>(),
           new TreeMap<>(),
-          new TreeMap<>());
+          new TreeMap<>(),
+          List.of());
 
   public ClusterState {
+    versionGaps = List.copyOf(versionGaps);
     nodes = unmodifiableNavigableMap(new TreeMap<>(nodes));
     indices = unmodifiableNavigableMap(new TreeMap<>(indices));
     routes = unmodifiableNavigableMap(new TreeMap<>(routes));

@@ -3,6 +3,7 @@ package io.cedarline.metadata.state;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.feed.ConsumerConfig;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class ClusterStateBuilder {
   private final NavigableMap<UUID, Long> fenceVersions;
   private final NavigableMap<UUID, PendingFence> pendingFences;
   private final NavigableMap<String, WriteHistory> writeHistories;
+  private final List<VersionGap> versionGaps;
   private int featureLevel;
 
   ClusterStateBuilder(ClusterState base) {
@@ -45,10 +47,19 @@ public final class ClusterStateBuilder {
     fenceVersions = new TreeMap<>(base.fenceVersions());
     pendingFences = new TreeMap<>(base.pendingFences());
     writeHistories = new TreeMap<>(base.writeHistories());
+    versionGaps = new ArrayList<>(base.versionGaps());
   }
 
   public ClusterStateBuilder setFeatureLevel(int level) {
     featureLevel = level;
+    return this;
+  }
+
+  public ClusterStateBuilder addVersionGap(VersionGap gap) {
+    versionGaps.add(gap);
+    if (versionGaps.size() > VersionGap.MAX_LISTED_COUNT) {
+      versionGaps.removeFirst();
+    }
     return this;
   }
 
@@ -214,6 +225,7 @@ public final class ClusterStateBuilder {
         deletedIndices,
         fenceVersions,
         pendingFences,
-        writeHistories);
+        writeHistories,
+        versionGaps);
   }
 }

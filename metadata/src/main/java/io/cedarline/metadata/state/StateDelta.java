@@ -1,5 +1,6 @@
 package io.cedarline.metadata.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.FeatureLevel;
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
  * transmitted form of a state: a complete state is its difference from {@link ClusterState#EMPTY}.
  *
  * @param baseVersion the version that this delta applies to, or 0 for a complete state
+ * @param versionGaps all those of the state, or none if they are unchanged
  */
 public record StateDelta(
     UUID clusterUuid,
@@ -35,7 +37,8 @@ public record StateDelta(
     Changes<UUID, Long> deletedIndices,
     Changes<UUID, Long> fenceVersions,
     Changes<UUID, PendingFence> pendingFences,
-    Changes<String, WriteHistory> writeHistories) {
+    Changes<String, WriteHistory> writeHistories,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<VersionGap> versionGaps) {
   /** The versions of the files and log entries that hold a delta. */
   public static final int OLDEST_FORMAT_VERSION = 1;
 
@@ -47,6 +50,7 @@ public record StateDelta(
     fenceVersions = Objects.requireNonNullElseGet(fenceVersions, Changes::createEmpty);
     pendingFences = Objects.requireNonNullElseGet(pendingFences, Changes::createEmpty);
     writeHistories = Objects.requireNonNullElseGet(writeHistories, Changes::createEmpty);
+    versionGaps = Objects.requireNonNullElse(versionGaps, List.of());
   }
 
   /** One new or changed map entry. */
@@ -101,7 +105,8 @@ public record StateDelta(
         Changes.between(base.deletedIndices(), after.deletedIndices()),
         Changes.between(base.fenceVersions(), after.fenceVersions()),
         Changes.between(base.pendingFences(), after.pendingFences()),
-        Changes.between(base.writeHistories(), after.writeHistories()));
+        Changes.between(base.writeHistories(), after.writeHistories()),
+        after.versionGaps().equals(base.versionGaps()) ? List.of() : after.versionGaps());
   }
 
   /**
@@ -133,7 +138,8 @@ public record StateDelta(
         deletedIndices,
         fenceVersions,
         pendingFences,
-        writeHistories);
+        writeHistories,
+        versionGaps);
   }
 
   /**
@@ -167,7 +173,8 @@ public record StateDelta(
         deletedIndices,
         fenceVersions,
         pendingFences,
-        writeHistories);
+        writeHistories,
+        versionGaps);
   }
 
   public boolean canApplyTo(ClusterState state) {
@@ -196,6 +203,7 @@ public record StateDelta(
         deletedIndices.applyTo(base.deletedIndices()),
         fenceVersions.applyTo(base.fenceVersions()),
         pendingFences.applyTo(base.pendingFences()),
-        writeHistories.applyTo(base.writeHistories()));
+        writeHistories.applyTo(base.writeHistories()),
+        versionGaps.isEmpty() ? base.versionGaps() : versionGaps);
   }
 }
