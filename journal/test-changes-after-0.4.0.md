@@ -25,3 +25,4 @@
 | `restore_forgets_alias_switch.py` | Sends `replay` before it reads the restored feed. | The read then has every restored event, of which none may have the retry's key. |
 | `unavailable_shard_fails_other_gets.py` | Must pass. | The same steps. `paused_shard_fails_other_gets.py` shows the rest of cluster-17. |
 | `hung_former_address_is_never_skipped.py` | An expected failure, identity-13. | The same steps. |
+| `trusted_old_disk_loses_writes.py` | The lagging peer stops before the node restarts, instead of after. | A peer that has seen that restart now detects the old disk, unless `trust-disk` comes first. The script shows the case that remains, without that race. |

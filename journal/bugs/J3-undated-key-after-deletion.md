@@ -46,3 +46,20 @@ The deletion is refused, and `discard_idempotency_keys=true` answers that option
 The scan runs in steps of 8,192 rows on all shards at once. Its rate was not measured; if it outlasts `timeout`, the deletion gets a 503 that names the flag.
 It precedes the deletion, so an index's first undated key can commit in between. Closing that window needs a write block, which an interrupted
 request would leave behind. `UndatedKeyGuardTest` and `IdempotencyIT` test it.
+
+## Second attempt, for an index that is deleted with its names
+
+**Still open.** A model's review proposed to refuse the creation of such a name without `discard_idempotency_keys=true`. Two histories send the same requests with the same bytes:
+
+| After `DELETE /listings` and `PUT /listings`, a write with the key `edit-1` is | It must |
+|---|---|
+| A late retry | Not be applied |
+| A reload of the same data, such as a second run of the README's example | Be applied, as the manuals of all releases say |
+
+So every fix breaks the second, whether it refuses the deletion, the creation or the write. `experiments/refuse-every-deletion-with-undated-keys.patch` is the simplest: it extends the 409 to every deletion.
+With it, `undated_key_writes_again_after_recreation.py` passes. But two of the four other scripts that were run, which only delete an index after keyed writes, fail in their set-up
+(`bulk_source_estimate_refuses_updates.py` and `by_query_key_outlasts_recreated_index.py`). Refusing only the creation would still stop the second, and every deletion would wait for a scan of all outcomes.
+
+It was not adopted. The first write is deleted with its index, which had no consumer, so no index holds both; the harm is that a late retry can overwrite a later edit. A UUIDv7 key, which the official clients' hooks use, is refused.
+
+The index's first undated key can also still commit between the check and the fence. A scan after the fence would find it, but could then only refuse all undated keys of a live alias, as in the first attempt.

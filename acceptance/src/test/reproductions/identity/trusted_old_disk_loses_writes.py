@@ -25,9 +25,9 @@ def main():
             for fingerprint in third.data_directory.glob("log/*.fingerprint"):
                 (old_disk / "log" / fingerprint.name).unlink()
                 (old_disk / "log" / fingerprint.name).hardlink_to(fingerprint)
+        second.kill()  # If it saw the next start, it would detect the old disk.
         third.start().wait_for_port()
-        wait_for_green(nodes)
-        second.kill()
+        wait_until(lambda: call_api(first.url, "GET", "/listings/_doc/old")[0] == 200, 60, "leader")
         ids = [f"L{number}" for number in range(10)]
         write_documents(first.url, "listings", [(each, {}) for each in ids])
         first.kill()

@@ -13,6 +13,8 @@ from restore_support import describe_repeated_write, send_keyed_write
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main():
     with Deployment() as deployment:

@@ -12,6 +12,8 @@ from operations_support import Deployment, call_api, call_checked, read_feed, ru
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 ORIGINAL_NAME = "listings-v2"
 COPY_NAME = "listings-v3" if CONTROL else "listings-restored"
 

@@ -16,6 +16,8 @@ from upgrade_support import install_release, move_leadership, switch_alias
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main():
     previous_executable = os.environ["CEDARLINE_0_3_0"]

@@ -14,6 +14,8 @@ from operations_support import (
 
 from cluster import CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
+
 ACTIONS = [
     {"remove": {"index": "listings-1", "alias": "listings"}},
     {"add": {"index": "listings-2", "alias": "listings"}},

@@ -17,6 +17,8 @@ from upgrade_support import install_release, move_leadership
 
 from cluster import BASE_PORT, CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
+
 
 def main():
     previous_executable = os.environ["CEDARLINE_0_3_0"]
