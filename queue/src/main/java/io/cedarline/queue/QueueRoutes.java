@@ -16,6 +16,7 @@ import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.queue.log.DeletedOffsetException;
+import io.cedarline.queue.log.SegmentedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -33,6 +34,8 @@ final class QueueRoutes {
   private static final long EVENT_OVERHEAD_BYTES = 32;
 
   private static final ErrorType OFFSET_DELETED = new ErrorType(410, "offset_deleted_exception");
+  private static final ErrorType OFFSET_LOST = new ErrorType(409, "offset_lost_exception");
+  private static final long NO_TOKEN = -1;
 
   private final TopicStore store;
   private final Executor readers;
@@ -56,7 +59,7 @@ final class QueueRoutes {
     router.add(
         Route.of(Role.READ, Method.GET)
             .at("/topics/{topic}/events")
-            .withParameters("offset", "limit", "wait")
+            .withParameters("offset", "token", "limit", "wait")
             .handledBy(this::readEvents));
     router.add(
         Route.of(Role.WRITE, Method.DELETE)
@@ -131,9 +134,44 @@ final class QueueRoutes {
             parameters.getInt("limit", DEFAULT_LIMIT, 1, Integer.MAX_VALUE),
             SinkProtocol.MAX_EVENT_COUNT);
     Duration wait = SinkProtocol.parseWait(parameters.getString("wait", "0s"));
+    verifyOffset(name, offset, parameters.getLong("token", NO_TOKEN, 0, Long.MAX_VALUE));
     return request
         .failWhenClientGone(waiters.awaitAppend(name, () -> getNextOffset(name) > offset, wait))
         .thenApplyAsync(_ -> renderPage(name, offset, limit), readers);
+  }
+
+  /**
+   * Throws a 409 if the reader has events before {@code offset} that the topic has lost. A running
+   * queue loses none, so the result holds for the rest of the request.
+   */
+  private void verifyOffset(String name, long offset, long token) {
+    long nextOffset = getNextOffset(name);
+    if (offset <= nextOffset && (token == NO_TOKEN || token == findToken(name, offset))) {
+      return;
+    }
+    SegmentedLog log = store.findTopic(name).map(Topic::getLog).orElse(null);
+    long commonOffset =
+        log == null
+            ? 0
+            : Math.max(
+                log.getFirstOffset(),
+                Math.min(offset, log.getEpochs().findEnd(token, nextOffset).orElse(0)));
+    throw new CedarlineException(
+        OFFSET_LOST,
+        ("%s, as after a restore of the queue, which then receives the lost events at other"
+             + " offsets. Read again from offset %d without [token], and omit each [event_id] that"
+             + " you have")
+            .formatted(
+                offset > nextOffset
+                    ? "[offset] %d is beyond the end of topic [%s] at %d"
+                        .formatted(offset, name, nextOffset)
+                    : "[token] does not match the events of topic [%s] before [offset] %d"
+                        .formatted(name, offset),
+                commonOffset));
+  }
+
+  private long findToken(String name, long offset) {
+    return store.findTopic(name).map(topic -> topic.getLog().getEpochs().findId(offset)).orElse(0L);
   }
 
   private RestResponse renderPage(String name, long offset, int limit) {
@@ -146,9 +184,14 @@ final class QueueRoutes {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read topic [" + name + "]", e);
     }
-    RawJsonWriter output = new RawJsonWriter(RawJsonWriter.measureArray(events) + 64);
+    RawJsonWriter output = new RawJsonWriter(RawJsonWriter.measureArray(events) + 96);
     output.writeSyntax("{\"events\":").writeArray(events);
-    output.writeSyntax(",\"next_offset\":").writeNumber(offset + events.size()).writeSyntax("}");
+    long nextOffset = offset + events.size();
+    output.writeSyntax(",\"next_offset\":").writeNumber(nextOffset);
+    output
+        .writeSyntax(",\"token\":")
+        .writeString(Long.toString(findToken(name, nextOffset)))
+        .writeSyntax("}");
     return RestResponse.ofJsonBytes(200, output.toByteArray());
   }
 

@@ -67,7 +67,8 @@ class QueueDeletionTest {
     stopQueue();
     startQueue();
 
-    assertThat(directory.resolve("topics/prices").toFile().list()).containsOnly("20", "30");
+    assertThat(directory.resolve("topics/prices").toFile().list())
+        .containsOnly("20", "30", "epochs");
     assertThat(client.getJson("/topics/prices").toString())
         .isEqualTo("{\"first_offset\":20,\"next_offset\":40}");
     assertThat(fetchStatus("GET", "?offset=19")).isEqualTo(410);

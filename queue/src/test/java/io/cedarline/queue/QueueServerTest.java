@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,8 +68,57 @@ class QueueServerTest {
     assertThat(page.findValuesAsText("seq_no")).containsExactly("1", "2", "3");
     assertThat(page.get("next_offset").asLong()).isEqualTo(4);
     assertThat(client.getJson("/topics/prices").get("next_offset").asLong()).isEqualTo(5);
-    assertThat(client.getJson("/topics/prices/events?offset=9").toString())
-        .isEqualTo("{\"events\":[],\"next_offset\":9}");
+    JsonNode lastPage = client.getJson("/topics/prices/events?offset=5");
+    assertThat(lastPage.get("events")).isEmpty();
+    assertThat(lastPage.get("next_offset").asLong()).isEqualTo(5);
+  }
+
+  private String readRefusal(String path) throws Exception {
+    HttpResponse<byte[]> response = client.sendRequest("GET", path, new byte[0]);
+    assertThat(response.statusCode()).isEqualTo(409);
+    return new String(response.body(), UTF_8);
+  }
+
+  /** Returns the request for the page after the one at {@code offset}. */
+  private String readNextPath(long offset) throws Exception {
+    JsonNode page = client.getJson("/topics/prices/events?offset=" + offset);
+    return "/topics/prices/events?offset=%s&token=%s"
+        .formatted(page.get("next_offset"), page.get("token").asText());
+  }
+
+  @Test
+  void readBeyondTheEndIsRefusedWithoutWaiting() throws Exception {
+    assertThat(readRefusal("/topics/prices/events?offset=1&wait=5m")).contains("beyond the end");
+    appendEvents(0, 5);
+    assertThat(readRefusal("/topics/prices/events?offset=6")).contains("beyond the end");
+  }
+
+  @Test
+  void tokenOfLostEventsIsRefusedAfterTheRefill(@TempDir Path copy) throws Exception {
+    appendEvents(0, 5);
+    String pathBeforeCopy = readNextPath(0);
+    Path topicCopy = Files.createDirectories(copy.resolve("topics/prices"));
+    try (Stream<Path> files = Files.list(directory.resolve("topics/prices"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, topicCopy.resolve(file.getFileName()));
+      }
+    }
+    appendEvents(5, 8);
+    String pathInSameRun = readNextPath(5);
+    stopQueue();
+    startQueue();
+    appendEvents(8, 10);
+    assertThat(client.getJson(pathInSameRun).get("events")).hasSize(2);
+    String pathInLaterRun = readNextPath(8);
+
+    stopQueue();
+    directory = copy;
+    startQueue();
+    appendEvents(5, 20);
+
+    assertThat(client.getJson(pathBeforeCopy).get("events")).hasSize(15);
+    assertThat(readRefusal(pathInSameRun)).contains("Read again from offset 5 ");
+    assertThat(readRefusal(pathInLaterRun)).contains("Read again from offset 0 ");
   }
 
   @Test

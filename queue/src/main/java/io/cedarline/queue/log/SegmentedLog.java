@@ -42,6 +42,7 @@ public final class SegmentedLog implements Closeable {
   private final long segmentBytes;
   private final NavigableSet<Long> firstOffsets = new ConcurrentSkipListSet<>();
   private final Map<Long, Segment> openSegments = new HashMap<>();
+  private final EpochFile epochs;
   private volatile Segment active;
 
   /** Creates or recovers the log. A segment takes appends until it has {@code segmentBytes}. */
@@ -49,6 +50,7 @@ public final class SegmentedLog implements Closeable {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     Directories.createDirectoryDurably(directory);
+    epochs = new EpochFile(directory);
     try (Stream<Path> children = Files.list(directory)) {
       children
           .map(child -> child.getFileName().toString())
@@ -138,6 +140,10 @@ public final class SegmentedLog implements Closeable {
     return active.log.getTokens();
   }
 
+  public EpochFile getEpochs() {
+    return epochs;
+  }
+
   public long getFirstOffset() {
     return firstOffsets.first();
   }
@@ -154,6 +160,9 @@ public final class SegmentedLog implements Closeable {
       Map<FeedId, RangePositions> changes,
       Map<FeedId, RangePositions> tokenChanges)
       throws IOException {
+    if (!events.isEmpty()) {
+      epochs.beginEpoch(getNextOffset());
+    }
     if (active.log.getNextOffset() > 0 && active.log.getLength() >= segmentBytes) {
       addSegment();
     }
