@@ -1,9 +1,11 @@
 """relay-1 (K8): Kafka loses a commit marker while the relay is down. An operator aborts the open
-transaction, and its records expire. The relay then regards them as delivered.
+transaction, and its records expire. The relay must not regard them as delivered. If it exits and
+asks, the script chooses the replay.
 
 --control omits the expiry. Needs KAFKA_CLASSPATH, with Kafka 4.4.0; see kafka_support.py.
 """
 
+import re
 import threading
 
 from kafka_support import Kafka, KafkaProxy, compare_events, write_documents
@@ -48,10 +50,16 @@ def main() -> str | None:
         kafka.run_tool("abort", "events")
         if not CONTROL:
             kafka.run_tool("expire", "events")
-        kafka.start_relay(cluster.urls, "events", "events")
-        wait_until(
-            lambda: send_checked(url, "GET", "/_feed/events")["lag_events"] == 0, 120, "lag of 0"
-        )
+        second_relay = kafka.start_relay(cluster.urls, "events", "events")
+
+        def has_no_lag() -> bool:
+            return send_checked(url, "GET", "/_feed/events")["lag_events"] == 0
+
+        wait_until(lambda: has_no_lag() or second_relay.poll() is not None, 120, "lag of 0 or exit")
+        if not CONTROL and second_relay.poll() is not None:
+            option = re.findall(r"--replay-page \d+", second_relay.log_file.read_text())[0]
+            kafka.start_relay(cluster.urls, "events", "events", *option.split())
+        wait_until(has_no_lag, 120, "lag of 0")
         return compare_events(event_ids, kafka.read_events("events"))
 
 

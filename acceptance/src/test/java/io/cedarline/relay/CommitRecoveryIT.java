@@ -21,6 +21,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,9 +42,7 @@ class CommitRecoveryIT {
   @BeforeEach
   void beginTransaction(TestInfo test) throws Exception {
     String topic = test.getTestMethod().orElseThrow().getName();
-    config =
-        new RelayConfig(
-            Map.of("bootstrap.servers", broker.getAddress()), topic, 1, false, false, null);
+    configureRelay(topic, null);
     Admin admin = broker.getAdmin();
     admin
         .createTopics(
@@ -52,7 +51,6 @@ class CommitRecoveryIT {
                 .toList())
         .all()
         .get();
-    cursors = new CursorLog(config, "consumer");
     kafka = new KafkaConnection(config, "consumer");
     producer = createProducer("consumer");
     // These calls wait until the broker knows the topics.
@@ -61,6 +59,77 @@ class CommitRecoveryIT {
     producer.initTransactions();
     producer.beginTransaction();
     writeCursor();
+  }
+
+  @AfterEach
+  void closeCursorProducer() {
+    cursors.closeProducer();
+  }
+
+  private void configureRelay(String topic, RelayConfig.PageDecision decision) {
+    config =
+        new RelayConfig(
+            Map.of("bootstrap.servers", broker.getAddress()),
+            topic,
+            1,
+            false,
+            false,
+            null,
+            decision);
+    cursors = new CursorLog(config, "consumer");
+  }
+
+  /** Commits the cursor at offset 0 with one event, as a relay that is killed before its check. */
+  private EventOffsets commitPage() throws Exception {
+    EventOffsets offsets = EventOffsets.of("id", List.of(writeEvent()), null);
+    producer.send(cursors.createOffsetsRecord(offsets)).get();
+    producer.commitTransaction();
+    kafka.getTransactions().awaitCommitCompletion();
+    return offsets;
+  }
+
+  private void expireEvents() throws Exception {
+    broker
+        .getAdmin()
+        .deleteRecords(Map.of(getEventPartition(), RecordsToDelete.beforeOffset(-1)))
+        .all()
+        .get();
+  }
+
+  @Test
+  void anExpiredPageWithoutAConfirmedMarkerNeedsADecision() throws Exception {
+    EventOffsets offsets = commitPage();
+    expireEvents();
+
+    assertThatThrownBy(this::recoverState)
+        .hasMessageContainingAll("--skip-page 0", "--replay-page 0");
+    configureRelay(config.topic(), new RelayConfig.PageDecision(1, false));
+    assertThatThrownBy(this::recoverState).hasMessageContaining("--skip-page 0");
+    configureRelay(config.topic(), new RelayConfig.PageDecision(0, false));
+    assertThat(recoverState().undelivered().earlier()).isEmpty();
+    configureRelay(config.topic(), new RelayConfig.PageDecision(0, true));
+    assertThat(recoverState().undelivered().earlier()).isEqualTo(offsets.current());
+  }
+
+  @Test
+  void anExpiredPageWhoseMarkerWasMissingNeedsADecision() throws Exception {
+    commitPage();
+    cursors.writeMarkerCheck(0, List.of(0));
+    expireEvents();
+
+    assertThatThrownBy(this::recoverState).hasMessageContaining("--replay-page 0");
+  }
+
+  @Test
+  void anExpiredPageWithAConfirmedMarkerWasDelivered() throws Exception {
+    producer.abortTransaction();
+    SessionProducer session = new SessionProducer(producer, config, kafka.getTransactions());
+    new PageWriter(session, cursors, "id", 1, CursorLog.NO_OFFSET)
+        .commitEvents(
+            CURSOR, List.of(new ProducerRecord<>(config.topic(), new byte[1], new byte[1])), null);
+    expireEvents();
+
+    assertThat(recoverState().undelivered().earlier()).isEmpty();
   }
 
   @Test

@@ -83,11 +83,11 @@ final class CommitRecovery {
       if (!findVisibleRanges(closedRanges).isEmpty()) {
         cursors.writeConfirmation(
             offset, requireNonNull(entry.decodeCursor()), entry.getPartitionCount(), offsets);
-      } else if (!closedRanges.isEmpty() && copyEvents(closedRanges).isEmpty()) {
-        throw cursors.createLossError(
-            ("Kafka lost the marker of %s, and its events have expired, so nothing shows whether"
-                    + " readers received them")
-                .formatted(transaction));
+      } else if (!closedRanges.isEmpty()
+          && copyEvents(closedRanges).isEmpty()
+          && !cursors.isReplayChosen(entry, "Kafka lost the marker of " + transaction)) {
+        cursors.writeConfirmation(
+            offset, requireNonNull(entry.decodeCursor()), entry.getPartitionCount(), offsets);
       }
     }
     return true;
@@ -118,7 +118,7 @@ final class CommitRecovery {
         latest.decodeCursor(),
         latest.cursor().offset(),
         latest.belongsToDeletedTopic(topicId) ? 0 : latest.getPartitionCount(),
-        offsets.withUndeliveredRanges(findUndeliveredRanges(offsets)),
+        offsets.withUndeliveredRanges(findUndeliveredRanges(latest, offsets, sessionOffset)),
         // A cursor topic that was copied from another Kafka cluster has that cluster's producer
         // ids.
         latest.belongsToDeletedTopic(topicId) ? Set.of() : collectProducerIds(latest, tail));
@@ -130,18 +130,38 @@ final class CommitRecovery {
         .collect(Collectors.toSet());
   }
 
-  /** A closed range that has expired was delivered, unless a session has recorded its abort. */
-  private List<Range> findUndeliveredRanges(EventOffsets offsets) {
+  /**
+   * A closed range that has expired was delivered if its marker was confirmed, and was not if a
+   * session has recorded its abort. Otherwise it may have lost its marker and been aborted by hand.
+   */
+  private List<Range> findUndeliveredRanges(Entry entry, EventOffsets offsets, long sessionOffset)
+      throws RelayException {
     List<Range> closedRanges = listClosedRanges(offsets.listRanges());
-    Set<Range> visibleRanges = findVisibleRanges(closedRanges);
-    return offsets.listRanges().stream()
-        .filter(range -> !visibleRanges.contains(range))
-        .filter(
-            range ->
-                !closedRanges.contains(range)
-                    || offsets.earlier().contains(range)
-                    || !copyEvents(List.of(range)).isEmpty())
-        .toList();
+    Set<Range> deliveredRanges = findVisibleRanges(closedRanges);
+    List<Range> expiredRanges =
+        closedRanges.stream()
+            .filter(range -> !deliveredRanges.contains(range) && !offsets.earlier().contains(range))
+            .filter(range -> copyEvents(List.of(range)).isEmpty())
+            .toList();
+    deliveredRanges.addAll(expiredRanges);
+    if (!expiredRanges.isEmpty() && entry.recordsMarkerCheck()) {
+      Optional<Set<Integer>> unmarkedPartitions =
+          cursors.readMarkerCheck(entry.cursor().offset(), sessionOffset);
+      List<Range> unknownRanges =
+          expiredRanges.stream()
+              .filter(
+                  range ->
+                      unmarkedPartitions.map(each -> each.contains(range.partition())).orElse(true))
+              .toList();
+      if (!unknownRanges.isEmpty()
+          && cursors.isReplayChosen(
+              entry,
+              "no relay has confirmed the commit marker of the last page in topic [%s] at %s"
+                  .formatted(topic, unknownRanges))) {
+        unknownRanges.forEach(deliveredRanges::remove);
+      }
+    }
+    return offsets.listRanges().stream().filter(range -> !deliveredRanges.contains(range)).toList();
   }
 
   /** Returns the records in {@code ranges}, unless retention or compaction has removed any. */

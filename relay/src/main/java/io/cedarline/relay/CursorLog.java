@@ -4,14 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
@@ -24,7 +30,9 @@ import org.slf4j.LoggerFactory;
  * begins with a record under the key {@code CONSUMER/session}. Each later transaction has a {@link
  * CursorRecord} under {@code CONSUMER}, and then {@link EventOffsets} under {@code
  * CONSUMER/offsets}. A record under {@code CONSUMER/committed} confirms a cursor that lacks its
- * commit marker, and has a copy of both records.
+ * commit marker, and has a copy of both records. One under {@code CONSUMER/markers} follows the
+ * commit of events, and lists the event partitions whose marker is not confirmed, as 32-bit
+ * integers. The relay's thread owns an instance.
  */
 final class CursorLog {
   static final long NO_OFFSET = -1;
@@ -35,6 +43,7 @@ final class CursorLog {
   private static final String PARTITION_COUNT_HEADER = "partition_count";
   private static final String PRODUCER_ID_HEADER = "producer_id";
   private static final String CURSOR_HEADER = "cursor";
+  private static final String MARKER_CHECK_HEADER = "records_marker_check";
 
   /** The records of one transaction. A released relay wrote only the first, without a header. */
   record Entry(
@@ -62,6 +71,11 @@ final class CursorLog {
     Optional<Long> findProducerId() {
       return Optional.ofNullable(cursor.headers().lastHeader(PRODUCER_ID_HEADER))
           .map(header -> ByteBuffer.wrap(header.value()).getLong());
+    }
+
+    /** Returns false for a relay up to 0.4.0, which wrote no {@code CONSUMER/markers}. */
+    boolean recordsMarkerCheck() {
+      return cursor.headers().lastHeader(MARKER_CHECK_HEADER) != null;
     }
 
     /** Returns null for a tombstone. */
@@ -108,6 +122,10 @@ final class CursorLog {
   private final byte[] sessionKey;
   private final byte[] offsetsKey;
   private final byte[] confirmationKey;
+  private final byte[] markerCheckKey;
+
+  /** For the records outside transactions; null before a session's first. */
+  private @Nullable Producer<byte[], byte[]> producer;
 
   CursorLog(RelayConfig config, String consumerName) {
     this.config = config;
@@ -116,6 +134,7 @@ final class CursorLog {
     sessionKey = (consumerName + "/session").getBytes(UTF_8);
     offsetsKey = (consumerName + "/offsets").getBytes(UTF_8);
     confirmationKey = (consumerName + "/committed").getBytes(UTF_8);
+    markerCheckKey = (consumerName + "/markers").getBytes(UTF_8);
   }
 
   TopicPartition getPartition() {
@@ -148,9 +167,80 @@ final class CursorLog {
     ProducerRecord<byte[], byte[]> record = createRecord(confirmationKey, offsets.encode());
     addHeaders(record, cursorOffset, partitionCount);
     record.headers().add(CURSOR_HEADER, cursor.encode());
-    try (Producer<byte[], byte[]> producer = KafkaClients.createNonTransactionalProducer(config)) {
-      Topics.await(producer.send(record));
+    writeRecord(record);
+  }
+
+  /**
+   * Records the markers of the commit at {@code cursorOffset}, because expired events show none.
+   */
+  void writeMarkerCheck(long cursorOffset, List<Integer> unmarkedPartitions)
+      throws InterruptedException {
+    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES * unmarkedPartitions.size());
+    unmarkedPartitions.forEach(value::putInt);
+    ProducerRecord<byte[], byte[]> record = createRecord(markerCheckKey, value.array());
+    record.headers().add(PREVIOUS_OFFSET_HEADER, encodeLong(cursorOffset));
+    writeRecord(record);
+  }
+
+  /**
+   * Returns the unmarked partitions of {@link #writeMarkerCheck}, if it has run for that cursor.
+   */
+  Optional<Set<Integer>> readMarkerCheck(long cursorOffset, long endOffset) {
+    List<byte[]> values = new ArrayList<>();
+    try (PartitionReader reader = new PartitionReader(config, IsolationLevel.READ_UNCOMMITTED)) {
+      reader.readRange(
+          partition,
+          cursorOffset,
+          endOffset,
+          record -> {
+            if (Arrays.equals(record.key(), markerCheckKey)
+                && readPreviousOffset(record) == cursorOffset) {
+              values.add(record.value());
+            }
+          });
     }
+    return values.stream()
+        .findFirst()
+        .map(value -> ByteBuffer.wrap(value).asIntBuffer())
+        .map(
+            partitions ->
+                IntStream.range(0, partitions.limit())
+                    .mapToObj(partitions::get)
+                    .collect(Collectors.toSet()));
+  }
+
+  private void writeRecord(ProducerRecord<byte[], byte[]> record) throws InterruptedException {
+    if (producer == null) {
+      producer = KafkaClients.createNonTransactionalProducer(config);
+    }
+    Future<RecordMetadata> result = producer.send(record);
+    producer.flush();
+    Topics.await(result);
+  }
+
+  /** Call it at the end of each session. */
+  void closeProducer() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+      producer = null;
+    }
+  }
+
+  /**
+   * Returns whether the operator has chosen to write the expired events of {@code entry} again.
+   * Throws if there is no choice for that page.
+   */
+  boolean isReplayChosen(Entry entry, String problem) throws RelayException {
+    long offset = entry.cursor().offset();
+    RelayConfig.PageDecision decision = config.pageDecision();
+    if (decision == null || decision.cursorOffset() != offset) {
+      throw new RelayException(
+          ("%s, and its events have expired, so nothing shows whether readers received them. If"
+                  + " they did, pass --skip-page %d. Otherwise pass --replay-page %d, which writes"
+                  + " them again from the feed, with the same [event_id]")
+              .formatted(problem, offset, offset));
+    }
+    return decision.isReplay();
   }
 
   private Entry decodeConfirmation(ConsumerRecord<byte[], byte[]> confirmation) {
@@ -162,6 +252,7 @@ final class CursorLog {
             cursorKey,
             confirmation.headers().lastHeader(CURSOR_HEADER).value());
     cursor.headers().add(confirmation.headers().lastHeader(PARTITION_COUNT_HEADER));
+    confirmation.headers().headers(MARKER_CHECK_HEADER).forEach(cursor.headers()::add);
     return new Entry(cursor, confirmation);
   }
 
@@ -169,6 +260,7 @@ final class CursorLog {
       ProducerRecord<?, ?> record, long previousOffset, int partitionCount) {
     record
         .headers()
+        .add(MARKER_CHECK_HEADER, new byte[0])
         .add(PREVIOUS_OFFSET_HEADER, encodeLong(previousOffset))
         .add(
             PARTITION_COUNT_HEADER,

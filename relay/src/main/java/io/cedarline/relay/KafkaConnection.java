@@ -20,20 +20,29 @@ final class KafkaConnection implements AutoCloseable {
 
   KafkaConnection(RelayConfig config, String consumerName) {
     try {
-      Admin admin = KafkaClients.createAdmin(config);
-      // Without a timeout, this would wait for the calls to an unreachable broker.
-      closeActions.add(() -> admin.close(Duration.ZERO));
+      Admin admin = createAdmin(config);
       committedReader = new PartitionReader(config, IsolationLevel.READ_COMMITTED);
       closeActions.add(committedReader::close);
       uncommittedReader = new PartitionReader(config, IsolationLevel.READ_UNCOMMITTED);
       closeActions.add(uncommittedReader::close);
       topics = new Topics(admin, config);
       transactions =
-          new OpenTransactions(admin, committedReader, config.formatTransactionalId(consumerName));
+          new OpenTransactions(
+              admin,
+              createAdmin(config),
+              committedReader,
+              config.formatTransactionalId(consumerName));
     } catch (KafkaException e) {
       close();
       throw e;
     }
+  }
+
+  private Admin createAdmin(RelayConfig config) {
+    Admin admin = KafkaClients.createAdmin(config);
+    // Without a timeout, this would wait for the calls to an unreachable broker.
+    closeActions.add(() -> admin.close(Duration.ZERO));
+    return admin;
   }
 
   Topics getTopics() {

@@ -192,6 +192,7 @@ public final class KafkaRelay {
       }
       throw e;
     } finally {
+      cursors.closeProducer();
       producer.close(CLOSE_TIMEOUT);
     }
   }

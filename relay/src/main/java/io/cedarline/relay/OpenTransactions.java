@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.cedarline.relay.EventOffsets.Range;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +14,14 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.DescribeProducersResult.PartitionProducerState;
 import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -34,6 +39,9 @@ import org.slf4j.LoggerFactory;
 final class OpenTransactions {
   private static final Logger LOGGER = LoggerFactory.getLogger(OpenTransactions.class);
   private static final long MAX_POLL_INTERVAL_MILLIS = 100;
+
+  /** A stopped broker stays among the in-sync replicas for about this long. */
+  private static final int REPLICA_TIMEOUT_MILLIS = 10_000;
 
   record OpenTransaction(TopicPartition partition, ProducerState producer) {
     long getStartOffset() {
@@ -55,10 +63,16 @@ final class OpenTransactions {
   }
 
   private final Admin admin;
+
+  /** Only for requests to a given broker: a client that has cached the leader sends them there. */
+  private final Admin replicaAdmin;
+
   private final PartitionReader committedReader;
   private final String transactionalId;
 
-  OpenTransactions(Admin admin, PartitionReader committedReader, String transactionalId) {
+  OpenTransactions(
+      Admin admin, Admin replicaAdmin, PartitionReader committedReader, String transactionalId) {
+    this.replicaAdmin = replicaAdmin;
     this.admin = admin;
     this.committedReader = committedReader;
     this.transactionalId = transactionalId;
@@ -122,7 +136,12 @@ final class OpenTransactions {
   Set<TopicPartition> findEarlierTransactions(Map<TopicPartition, Range> ranges)
       throws InterruptedException {
     TransactionDescription current = fetchCoordinatorState();
-    return findOpenBefore(ranges, Range::start, current.producerId(), current.producerEpoch());
+    return findOpenBefore(
+        ranges,
+        Range::start,
+        current.producerId(),
+        current.producerEpoch(),
+        partitions -> List.of(fetchProducers(partitions)));
   }
 
   /** Returns the coordinator's state once it has written or dropped each marker of a commit. */
@@ -146,16 +165,30 @@ final class OpenTransactions {
       throws InterruptedException {
     // The marker has an offset too.
     return findOpenBefore(
-        ranges, range -> range.end() + 1, current.producerId(), current.producerEpoch() - 1);
+        ranges,
+        range -> range.end() + 1,
+        current.producerId(),
+        current.producerEpoch() - 1,
+        this::fetchProducersOfReplicas);
+  }
+
+  private interface ProducerSource {
+    List<Map<TopicPartition, PartitionProducerState>> fetchStates(Set<TopicPartition> partitions)
+        throws InterruptedException;
   }
 
   /**
    * Returns the partitions without a proof that the producer has no open transaction before {@code
-   * limit}. The proof is the last stable offset or, if another producer holds that back, the state
-   * on a broker that has seen {@code minEpoch}. An earlier leader can provide neither.
+   * limit}. The proof is the last stable offset or, if another producer holds that back, the states
+   * from {@code source}, on brokers that have seen {@code minEpoch}. An earlier leader can provide
+   * neither.
    */
   private Set<TopicPartition> findOpenBefore(
-      Map<TopicPartition, Range> ranges, ToLongFunction<Range> limit, long producerId, int minEpoch)
+      Map<TopicPartition, Range> ranges,
+      ToLongFunction<Range> limit,
+      long producerId,
+      int minEpoch,
+      ProducerSource source)
       throws InterruptedException {
     Set<TopicPartition> unproven = new HashSet<>();
     Set<TopicPartition> behindOtherRecords = new HashSet<>();
@@ -168,19 +201,58 @@ final class OpenTransactions {
                 (stableOffset == range.start() ? unproven : behindOtherRecords).add(partition);
               }
             });
-    fetchProducers(behindOtherRecords)
-        .forEach(
-            (partition, state) -> {
-              long limitOffset = limit.applyAsLong(requireNonNull(ranges.get(partition)));
-              if (state.activeProducers().stream()
-                  .filter(each -> each.producerId() == producerId)
-                  .filter(each -> each.producerEpoch() >= minEpoch)
-                  .map(ProducerState::currentTransactionStartOffset)
-                  .noneMatch(startOffset -> startOffset.orElse(limitOffset) >= limitOffset)) {
-                unproven.add(partition);
-              }
-            });
+    for (Map<TopicPartition, PartitionProducerState> states :
+        source.fetchStates(behindOtherRecords)) {
+      states.forEach(
+          (partition, state) -> {
+            long limitOffset = limit.applyAsLong(requireNonNull(ranges.get(partition)));
+            if (state.activeProducers().stream()
+                .filter(each -> each.producerId() == producerId)
+                .filter(each -> each.producerEpoch() >= minEpoch)
+                .map(ProducerState::currentTransactionStartOffset)
+                .noneMatch(startOffset -> startOffset.orElse(limitOffset) >= limitOffset)) {
+              unproven.add(partition);
+            }
+          });
+    }
     return unproven;
+  }
+
+  /**
+   * Returns the answer of each in-sync replica, because a leader also reports a marker that no
+   * follower has, and that its successor would lack.
+   */
+  private List<Map<TopicPartition, PartitionProducerState>> fetchProducersOfReplicas(
+      Set<TopicPartition> partitions) throws InterruptedException {
+    if (partitions.isEmpty()) {
+      return List.of();
+    }
+    Map<String, TopicDescription> topics =
+        await(
+            admin
+                .describeTopics(partitions.stream().map(TopicPartition::topic).distinct().toList())
+                .allTopicNames());
+    Map<Integer, List<TopicPartition>> partitionsByBroker = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      List<Node> replicas =
+          requireNonNull(topics.get(partition.topic()))
+              .partitions()
+              .get(partition.partition())
+              .isr();
+      if (replicas.isEmpty()) {
+        throw new KafkaException("partition [" + partition + "] has no in-sync replica");
+      }
+      replicas.forEach(
+          node ->
+              partitionsByBroker.computeIfAbsent(node.id(), _ -> new ArrayList<>()).add(partition));
+    }
+    List<Map<TopicPartition, PartitionProducerState>> states = new ArrayList<>();
+    for (Map.Entry<Integer, List<TopicPartition>> entry : partitionsByBroker.entrySet()) {
+      DescribeProducersOptions options =
+          new DescribeProducersOptions().brokerId(entry.getKey()).timeoutMs(REPLICA_TIMEOUT_MILLIS);
+      states.add(await(replicaAdmin.describeProducers(entry.getValue(), options).all()));
+    }
+    return states;
   }
 
   /** Ends a transaction of a former producer id, which no new transaction can reach. */

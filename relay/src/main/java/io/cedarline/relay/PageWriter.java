@@ -62,6 +62,14 @@ final class PageWriter {
     if (unmarkedPartitions.contains(cursors.getPartition())) {
       cursors.writeConfirmation(cursorOffset, cursor, partitionCount, offsets);
     }
+    if (!offsets.current().isEmpty()) {
+      cursors.writeMarkerCheck(
+          cursorOffset,
+          unmarkedPartitions.stream()
+              .filter(partition -> !partition.equals(cursors.getPartition()))
+              .map(TopicPartition::partition)
+              .toList());
+    }
     SessionProducer.requireMarkers(unmarkedPartitions);
   }
 }

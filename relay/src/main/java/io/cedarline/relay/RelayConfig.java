@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     documents, instead of stopping the relay
  * @param acceptedConsumerUuid a consumer that may start at its committed position although the
  *     topic has records that its cursor does not account for
+ * @param pageDecision about the page for which a relay has exited
  */
 public record RelayConfig(
     Map<String, String> kafkaProperties,
@@ -20,7 +21,11 @@ public record RelayConfig(
     @Nullable Integer partitionCount,
     boolean writesTombstones,
     boolean omitsOversizedDocuments,
-    @Nullable String acceptedConsumerUuid) {
+    @Nullable String acceptedConsumerUuid,
+    @Nullable PageDecision pageDecision) {
+  /** Whether the expired events of the cursor at {@code cursorOffset} are written again. */
+  public record PageDecision(long cursorOffset, boolean isReplay) {}
+
   public RelayConfig {
     KafkaClients.checkProperties(kafkaProperties);
     if (partitionCount != null && partitionCount < 1) {

@@ -145,7 +145,7 @@ public final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
   }
 
   /** Adds a broker with a {@code nodeId} of 2 or more, until the end of the test class. */
-  CommandProcess addBroker(int nodeId) throws Exception {
+  public CommandProcess addBroker(int nodeId) throws Exception {
     formatStorage(nodeId);
     return startNode(nodeId);
   }
@@ -181,7 +181,7 @@ public final class KafkaBroker implements BeforeAllCallback, AfterAllCallback {
   }
 
   /** Before other brokers are added, this makes the first the coordinator of all transactions. */
-  void createTransactionLog() {
+  public void createTransactionLog() {
     try (KafkaProducer<String, String> producer = createProducer("setup")) {
       producer.initTransactions();
     }

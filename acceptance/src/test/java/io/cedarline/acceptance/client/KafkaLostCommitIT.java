@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka 4.4.0 drops the commit marker of a partition that has no leader. */
 class KafkaLostCommitIT {
@@ -107,6 +110,30 @@ class KafkaLostCommitIT {
     broker.writeTombstone(name + ".cursors", name + "/offsets");
     awaitSession(fixture.startRelay(), 1);
     fixture.checkTopic(edits);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"skip", "replay"})
+  void followsTheDecisionAboutTheExpiredEventsOfAnOpenCursor(String action) throws Exception {
+    loseCommitMarker(action, action + ".cursors");
+    killRelayAndStartBroker(action + ".cursors");
+    int expiredCount = broker.readTopic(action, "read_committed").size();
+    broker.deleteRecords(action);
+    Matcher option =
+        Pattern.compile("--" + action + "-page \\d+")
+            .matcher(fixture.startRelay().awaitExit().output());
+    assertThat(option.find()).isTrue();
+
+    awaitSession(fixture.startRelay(option.group().split(" ", -1)), 1);
+
+    Polling.waitUntil(
+        "the feed is committed",
+        () ->
+            cluster.getClient().get("/_feed/" + action).requireSuccess().path("lag_events").asInt(1)
+                == 0);
+    assertThat(expiredCount).isPositive();
+    assertThat(broker.readTopic(action, "read_committed"))
+        .hasSize(edits.size() - (action.equals("skip") ? expiredCount : 0));
   }
 
   /** Leaves the broker stopped. If the event topic fails, its second partition gets the marker. */

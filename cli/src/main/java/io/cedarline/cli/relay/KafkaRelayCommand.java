@@ -96,6 +96,19 @@ public final class KafkaRelayCommand implements Callable<Integer> {
               + " an earlier consumer with its name.")
   private @Nullable String acceptedConsumerUuid;
 
+  @Option(
+      names = "--replay-page",
+      paramLabel = "OFFSET",
+      description = "Writes the expired events of the page that the relay's error names again.")
+  private @Nullable Long replayedPageOffset;
+
+  @Option(
+      names = "--skip-page",
+      paramLabel = "OFFSET",
+      description =
+          "Takes the expired events of the page that the relay's error names as delivered.")
+  private @Nullable Long skippedPageOffset;
+
   @Mixin private ConnectionOptions connection;
 
   @Override
@@ -107,7 +120,8 @@ public final class KafkaRelayCommand implements Callable<Integer> {
             partitionCount,
             writesTombstones,
             omitsOversizedDocuments,
-            acceptedConsumerUuid);
+            acceptedConsumerUuid,
+            findPageDecision());
     ApiClient client = connection.createClient();
     FeedConsumer feed =
         new FeedConsumer(client, RetryPolicy.withTimeout(CONNECT_TIMEOUT), consumer);
@@ -148,5 +162,18 @@ public final class KafkaRelayCommand implements Callable<Integer> {
     file.stringPropertyNames().forEach(name -> properties.put(name, file.getProperty(name)));
     properties.put("bootstrap.servers", bootstrapServers);
     return properties;
+  }
+
+  private RelayConfig.@Nullable PageDecision findPageDecision() {
+    if (replayedPageOffset == null) {
+      return skippedPageOffset == null
+          ? null
+          : new RelayConfig.PageDecision(skippedPageOffset, false);
+    }
+    if (skippedPageOffset != null) {
+      throw new IllegalArgumentException(
+          "[--replay-page] and [--skip-page] cannot be used together");
+    }
+    return new RelayConfig.PageDecision(replayedPageOffset, true);
   }
 }

@@ -1,0 +1,97 @@
+package io.cedarline.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.acceptance.client.KafkaBroker;
+import io.cedarline.acceptance.fixture.CommandProcess;
+import io.cedarline.acceptance.fixture.Polling;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The check of a commit marker, while another producer holds back the last stable offset. */
+class UnreplicatedMarkerIT {
+  private static final TopicPartition PARTITION = new TopicPartition("shared", 0);
+
+  @RegisterExtension static final KafkaBroker broker = new KafkaBroker();
+
+  @Test
+  void aMarkerCountsOnlyIfEveryInSyncReplicaHasIt() throws Exception {
+    broker.createTransactionLog();
+    CommandProcess follower = broker.addBroker(2);
+    broker
+        .getAdmin()
+        .createTopics(List.of(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2)))))
+        .all()
+        .get();
+    RelayConfig config =
+        new RelayConfig(
+            Map.of("bootstrap.servers", broker.getAddress()),
+            PARTITION.topic(),
+            1,
+            false,
+            false,
+            null,
+            null);
+    try (KafkaConnection kafka = new KafkaConnection(config, "relay");
+        Producer<byte[], byte[]> relay = createProducer(config, "relay");
+        Producer<byte[], byte[]> other = createProducer(config, "other")) {
+      OpenTransactions transactions = kafka.getTransactions();
+      writeRecord(other);
+      Map<TopicPartition, EventOffsets.Range> replicated = writeRecord(relay);
+      relay.commitTransaction();
+      TransactionDescription state = transactions.awaitCommitCompletion();
+      assertThat(transactions.findMissingMarkers(replicated, state)).isEmpty();
+
+      Map<TopicPartition, EventOffsets.Range> unreplicated = writeRecord(relay);
+      follower.kill();
+      relay.commitTransaction();
+      Polling.waitUntil(
+          "the leader has the marker",
+          () -> transactions.fetchOpenTransactions(List.of(PARTITION)).size() == 1);
+
+      assertThat(findUnconfirmedPartitions(transactions, unreplicated, state))
+          .containsExactly(PARTITION);
+    }
+  }
+
+  /** A failed check ends the relay's session, as a missing marker does. */
+  private static Set<TopicPartition> findUnconfirmedPartitions(
+      OpenTransactions transactions,
+      Map<TopicPartition, EventOffsets.Range> ranges,
+      TransactionDescription state)
+      throws InterruptedException {
+    try {
+      return transactions.findMissingMarkers(ranges, state);
+    } catch (KafkaException _) {
+      return ranges.keySet();
+    }
+  }
+
+  private static Producer<byte[], byte[]> createProducer(RelayConfig config, String name) {
+    Producer<byte[], byte[]> producer =
+        KafkaClients.createProducer(config, name, 1 << 20, Duration.ofMinutes(5));
+    producer.initTransactions();
+    return producer;
+  }
+
+  private static Map<TopicPartition, EventOffsets.Range> writeRecord(
+      Producer<byte[], byte[]> producer) throws Exception {
+    producer.beginTransaction();
+    long offset =
+        producer
+            .send(new ProducerRecord<>(PARTITION.topic(), new byte[1], new byte[1]))
+            .get()
+            .offset();
+    return Map.of(PARTITION, new EventOffsets.Range(0, offset, offset + 1));
+  }
+}
