@@ -172,6 +172,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [untuned-parts-mix](untuned-parts-mix.md) | A third untuned mix |
 | [untuned-resale-mix](untuned-resale-mix.md) | A second untuned mix |
 | [untuned-shapes](untuned-shapes.md) | Fuzzy text, lists of numbers and map areas |
+| [restore-and-sinks](restore-and-sinks.md) | What a restore may decide and write |
 | [unverified-cursors](unverified-cursors.md) | One decision for every cursor that cannot be verified |
 | [update-scripts](update-scripts.md) | Scripts that only assign, add and subtract |
 | [validation-before-analysis](validation-before-analysis.md) | Validate without analysing, and make indexing unable to fail |

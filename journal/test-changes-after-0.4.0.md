@@ -26,3 +26,12 @@
 | `unavailable_shard_fails_other_gets.py` | Must pass. | The same steps. `paused_shard_fails_other_gets.py` shows the rest of cluster-17. |
 | `hung_former_address_is_never_skipped.py` | An expected failure, identity-13. | The same steps. |
 | `trusted_old_disk_loses_writes.py` | The lagging peer stops before the node restarts, instead of after. | A peer that has seen that restart now detects the old disk, unless `trust-disk` comes first. The script shows the case that remains, without that race. |
+| `RestoredConsumerTest`, a sink with a gap in one shard | Expects both shards to fail, instead of one. | A refused restore must leave nothing in the sink. |
+| `RestoredConsumerTest`, a sink of a later epoch | Expects a refusal also without a backlog, and none if the consumer had no event. | The old rows asserted suspects-6. Every row now checks the sink's events. |
+| `CountedIntervalTest` | Expects restored events to count after `skip`. | A cursor still gets them (connectors-13). |
+| `ModelCluster` of the feed's tests | Runs at the newest feature level instead of the oldest. | Only the fence reads the level, and `RestoredEventsTest` covers level 3. |
+| `QueueServerTest.pagesFollowAppendOrder` | Reads at the end instead of beyond it. | That 200 was connectors-14. A new test expects its 409. |
+| `QueueDeletionTest` | Expects the file `epochs` beside the segments. | The segments are the same. |
+| `RestoreIT.aliasSwitchDuringABackupIsNotRecordedInPart` | Shares its proxy with other tests, and switches once instead of twice. | The moment and the assertions are the same. |
+| `manual_abort_and_expiry_lose_events.py` | If the relay exits and asks, it starts another with the advised `--replay-page`. | It still requires every event once, and the control allows no exit. |
+| `BackupIT.anUnfinishedRestoreRefusesClientsAndIsReplaced` | Expects the consumer of the unfinished index to remain. | Its deletion was operations-61. |

@@ -326,7 +326,7 @@ class BackupIT {
         runCommand(target, "restore", backup.toString(), "--as=copy", "--replicas=0"),
         "6,039 documents");
     assertThat(countDocuments("copy", "{}")).isEqualTo(LOADED_COUNT - 1 + EDITED_COUNT);
-    assertStatus(client.get("/_feed/early"), 404);
+    assertStatus(client.get("/_feed/early"), 200);
     assertStatus(client.send("POST", path + "/_finish", null), 404);
   }
 

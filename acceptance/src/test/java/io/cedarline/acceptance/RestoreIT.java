@@ -25,6 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -239,29 +242,24 @@ class RestoreIT {
     assertThat(sequences.getLast()).isGreaterThan(sequences.getFirst());
   }
 
-  @Test
-  void aliasSwitchDuringABackupIsNotRecordedInPart() throws Exception {
-    putInSource("/sellers-1", "{'aliases':{'sellers':{}}}");
-    putInSource("/sellers-2", "{}");
-    putInSource("/_feed/moved", "{'index':'sellers'}");
+  private interface SourceChange {
+    void apply() throws IOException;
+  }
+
+  /** Backs up {@code prefix-1} and {@code prefix-2}, and applies {@code change} between them. */
+  private static void backUpWithChange(String prefix, SourceChange change) throws Exception {
+    AtomicBoolean isApplied = new AtomicBoolean();
     HttpServer proxy =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     proxy.createContext(
         "/",
         exchange -> {
           if (exchange
-              .getRequestURI()
-              .toString()
-              .equals("/sellers-2/_backup?include_histories=false")) {
-            send(source, "DELETE", "/_feed/moved", null).checkSuccess();
-            send(
-                    source,
-                    "POST",
-                    "/_aliases",
-                    "{'actions':[{'remove':{'index':'sellers-*','alias':'sellers'}},{'add':{'index':'sellers-2','alias':'sellers'}}]}")
-                .checkSuccess();
-            putInSource("/_feed/moved", "{'index':'sellers'}");
-            sendKeyedWrite(source, "sellers", "key").checkSuccess();
+                  .getRequestURI()
+                  .toString()
+                  .equals("/" + prefix + "-2/_backup?include_histories=false")
+              && !isApplied.getAndSet(true)) {
+            change.apply();
           }
           ApiResponse response = source.getClient().get(exchange.getRequestURI().toString());
           exchange.sendResponseHeaders(response.status(), response.body().length);
@@ -276,13 +274,33 @@ class RestoreIT {
               directory,
               List.of(
                   "backup",
-                  directory.resolve("sellers").toString(),
-                  "--index=sellers-*",
+                  directory.resolve(prefix).toString(),
+                  "--index=" + prefix + "-*",
                   "--url=http://127.0.0.1:" + proxy.getAddress().getPort()));
       assertThat(result.exitCode()).as(result.output()).isZero();
     } finally {
       proxy.stop(0);
     }
+  }
+
+  @Test
+  void aliasSwitchDuringABackupIsNotRecordedInPart() throws Exception {
+    putInSource("/sellers-1", "{'aliases':{'sellers':{}}}");
+    putInSource("/sellers-2", "{}");
+    putInSource("/_feed/moved", "{'index':'sellers'}");
+    backUpWithChange(
+        "sellers",
+        () -> {
+          send(source, "DELETE", "/_feed/moved", null).checkSuccess();
+          send(
+                  source,
+                  "POST",
+                  "/_aliases",
+                  "{'actions':[{'remove':{'index':'sellers-*','alias':'sellers'}},{'add':{'index':'sellers-2','alias':'sellers'}}]}")
+              .checkSuccess();
+          putInSource("/_feed/moved", "{'index':'sellers'}");
+          sendKeyedWrite(source, "sellers", "key").checkSuccess();
+        });
     runCommand(target, "restore", "sellers");
 
     assertThat(source.getClient().get("/_alias/sellers").requireSuccess().fieldNames())
@@ -643,6 +661,137 @@ class RestoreIT {
     assertThat(topic.awaitEvents(1 + expected.size()).stream().skip(1))
         .map(event -> event.path("id").asText())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void advisedDecisionCoversOnlyTheSliceThatWasRefused() throws Exception {
+    putInSource("/sliced", "{'settings':{'number_of_shards':3}}");
+    putInSource("/_feed/sliced", "{'index':'sliced'}");
+    for (int i = 0; i < 20; i++) {
+      putInSource("/sliced/_doc/" + i, "{}");
+    }
+    String firstSlice = "{'slice':{'id':0,'max':2}}";
+    String secondSlice = "{'slice':{'id':1,'max':2}}";
+    JsonNode expected = readFeed(source, "sliced", secondSlice).path("events");
+    copyIndices("sliced");
+    resumeConsumers("sliced");
+
+    for (Map.Entry<String, String> decision :
+        List.of(Map.entry(firstSlice, "skip"), Map.entry(secondSlice, "replay"))) {
+      ApiResponse refusal = send(target, "POST", "/_feed/sliced/_read", decision.getKey());
+      assertError(refusal, 409, "unverified_cursor_exception");
+      Matcher advice =
+          Pattern.compile("/_feed/sliced/_resolve\\?action=" + decision.getValue() + "[^]]*")
+              .matcher(refusal.getText());
+      assertThat(advice.find()).isTrue();
+      send(target, "POST", advice.group(), null).checkSuccess();
+    }
+
+    assertThat(readFeed(target, "sliced", firstSlice).path("events")).isEmpty();
+    assertThat(readFeed(target, "sliced", secondSlice).path("events"))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    for (String parameters :
+        List.of(
+            "range=00000000-7fffffff", "cause=unverified_cursor", "cause=missing_cursor&range=7")) {
+      assertStatus(
+          send(target, "POST", "/_feed/sliced/_resolve?action=skip&" + parameters, null), 400);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alias", "index"})
+  void backupFailsIfAnIndexIsReplacedBeforeItsFirstPage(String successor) throws Exception {
+    String prefix = "by-" + successor;
+    for (int number = 1; number <= 3; number++) {
+      putInSource("/" + prefix + "-" + number, "{}");
+    }
+    SourceChange replacement =
+        () -> {
+          send(source, "DELETE", "/" + prefix + "-2", null).checkSuccess();
+          putInSource(
+              successor.equals("alias")
+                  ? "/" + prefix + "-3/_alias/" + prefix + "-2"
+                  : "/" + prefix + "-2",
+              "{}");
+        };
+
+    assertThatThrownBy(() -> backUpWithChange(prefix, replacement))
+        .hasMessageContaining("was replaced");
+  }
+
+  private static void beginRestoreInTarget(String name, String aliases) throws IOException {
+    send(
+            target,
+            "PUT",
+            "/" + name + "/_restore",
+            "{'definition':{'aliases':" + aliases + "},'next_sequence':0,'key_watermark':0}")
+        .checkSuccess();
+  }
+
+  @Test
+  void repeatedRestoreKeepsTheConsumersAndAliasesThatWereAddedMeanwhile() throws Exception {
+    putInSource("/kept/_doc/old", "{}");
+    beginRestoreInTarget("kept-copy", "{}");
+    send(target, "PUT", "/kept-copy/_alias/added", "{}").checkSuccess();
+    send(target, "PUT", "/_feed/added", "{'index':'added'}").checkSuccess();
+
+    copyIndices("kept", "--as=kept-copy");
+
+    assertThat(writeToTarget("added")).isEqualTo("kept-copy");
+    assertThat(readFeed(target, "added", "{}").path("events").findValuesAsText("id"))
+        .containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void restoreTakesTheAliasFromTheUnfinishedIndexOfAnotherBackup(int writeIndexNumber)
+      throws Exception {
+    String alias = "newer" + writeIndexNumber;
+    String aliases = "{'" + alias + "':{'is_write_index':true}}";
+    for (int number = 1; number <= 2; number++) {
+      putInSource(
+          "/" + alias + "-" + number,
+          "{'aliases':" + (number == writeIndexNumber ? aliases : "{}") + "}");
+      beginRestoreInTarget(alias + "-" + number, number == writeIndexNumber ? "{}" : aliases);
+    }
+
+    copyIndices(alias);
+
+    assertThat(writeToTarget(alias)).isEqualTo(alias + "-" + writeIndexNumber);
+  }
+
+  @Test
+  void backupHasTheConsumersOfItsEnd() throws Exception {
+    for (String index : List.of("changed-1", "changed-2")) {
+      putInSource("/" + index + "/_doc/a", "{}");
+      putInSource("/_feed/deleted-" + index, "{'index':'" + index + "'}");
+    }
+    FeedReader.createPushConsumer(source, "redirected", "{\"index\":\"changed-1\"}");
+
+    backUpWithChange(
+        "changed",
+        () -> {
+          putInSource(
+              "/_feed/redirected/_sink",
+              "{'type':'queue','url':'" + source.getQueue().getUrl() + "','topic':'other'}");
+          for (String index : List.of("changed-1", "changed-2")) {
+            send(source, "DELETE", "/_feed/deleted-" + index, null).checkSuccess();
+            putInSource("/_feed/created-" + index, "{'index':'" + index + "','start':'earliest'}");
+          }
+          putInSource("/changed-2/_doc/b", "{}");
+        });
+    runCommand(target, "restore", "changed");
+
+    assertThat(
+            target.getClient().get("/_feed/redirected").requireSuccess().at("/sink/topic").asText())
+        .isEqualTo("other");
+    for (String index : List.of("changed-1", "changed-2")) {
+      assertStatus(target.getClient().get("/_feed/deleted-" + index), 404);
+      resumeConsumers("created-" + index);
+    }
+    send(target, "POST", "/_feed/created-changed-2/_resolve?action=replay", null).checkSuccess();
+    assertThat(readFeed(target, "created-changed-2", "{}").path("events").findValuesAsText("id"))
+        .contains("b");
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.search.fetch.SourceFilter;
@@ -12,6 +13,7 @@ import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.consumer.CursorResolution;
 import io.cedarline.shard.consumer.CursorResolution.Action;
+import io.cedarline.shard.consumer.ResolutionScope;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerFeeds the feeds whose undelivered events a restore has logged for this consumer;
  *     empty in the binary form
  * @param resolution null until an operator sets it, which needs feature level 3. Shards need only
- *     {@code SKIP}, so the binary form omits any other.
+ *     the {@code SKIP} of a read without a position, so the binary form omits any other.
  * @param lacksBacklog whether it was restored from a backup without its undelivered events, and no
  *     resolution has followed; false below feature level 3, and in the binary form
  */
@@ -61,12 +63,34 @@ public record ConsumerConfig(
   /**
    * A feed, and the secret that signs its pull cursors. The events below {@code backlogStart} were
    * not restored.
+   *
+   * @param mayLackMarker whether a release that stores no marker in the sink can have restored the
+   *     same backup; false below feature level 4
    */
   public record KeyedFeed(
-      FeedId id, UUID cursorKey, RangePositions backlogStart, List<FeedTimeline> timelines) {
+      FeedId id,
+      UUID cursorKey,
+      RangePositions backlogStart,
+      List<FeedTimeline> timelines,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayLackMarker) {
+    public KeyedFeed(
+        FeedId id, UUID cursorKey, RangePositions backlogStart, List<FeedTimeline> timelines) {
+      this(id, cursorKey, backlogStart, timelines, false);
+    }
+
+    /** Returns whether a range of {@code positions} has yet to pass unacknowledged records. */
+    public boolean hasBacklogFrom(RangePositions positions) {
+      RangePositions start = positions.mergeByMaximum(backlogStart);
+      return positions.entries().stream()
+          .anyMatch(
+              entry ->
+                  timelines.stream()
+                      .anyMatch(timeline -> timeline.hasRecordsFrom(start, entry.range())));
+    }
+
     /** Returns whether a shard had unacknowledged records at the backup. */
     boolean hasBacklog() {
-      return timelines.stream().anyMatch(timeline -> timeline.hasRecordsFrom(backlogStart));
+      return hasBacklogFrom(RangePositions.of(HashRange.ALL, 0));
     }
 
     /**
@@ -111,7 +135,7 @@ public record ConsumerConfig(
     output.writeUuid(indexUuid).writeString(indexName).writeBoolean(includeBefore);
     int flags =
         (paused ? PAUSED_FLAG : 0)
-            | (findResolutionAction() == Action.SKIP ? SKIP_FLAG : 0)
+            | (resolution != null && resolution.action() == Action.SKIP ? SKIP_FLAG : 0)
             | (sourceFilter == null ? 0 : SOURCE_FILTER_FLAG);
     output.writeNullable(sink, SinkConfig::write).writeByte(flags);
     if (sourceFilter != null) {
@@ -173,6 +197,24 @@ public record ConsumerConfig(
         includeBefore,
         sourceFilter,
         newSink,
+        paused,
+        cursorKey,
+        requestedName,
+        missedAlias,
+        formerFeeds,
+        resolution,
+        lacksBacklog);
+  }
+
+  /** Moves a consumer of an unfinished restore to the index that replaces it. */
+  public ConsumerConfig withIndexUuid(UUID newIndexUuid) {
+    return new ConsumerConfig(
+        registration,
+        newIndexUuid,
+        indexName,
+        includeBefore,
+        sourceFilter,
+        sink,
         paused,
         cursorKey,
         requestedName,
@@ -256,8 +298,8 @@ public record ConsumerConfig(
         newLacksBacklog);
   }
 
-  public @Nullable Action findResolutionAction() {
-    return resolution == null ? null : resolution.action();
+  public @Nullable Action findResolutionAction(ResolutionScope.Cause cause, HashRange range) {
+    return resolution == null ? null : resolution.findAction(new ResolutionScope(cause, range));
   }
 
   public Optional<String> describeMissingBacklog() {

@@ -1,7 +1,6 @@
 package io.cedarline.feed;
 
 import io.cedarline.common.id.RangePositions;
-import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.event.Event;
 
 /** Selects the events that {@code consumer} has yet to receive when it is at {@code positions}. */
@@ -15,7 +14,6 @@ public record EventFilter(
             : event.recipients().contains(consumer.uuid());
     return isSubscribed
         && event.id().sequence() >= positions.findPosition(event.hash()).orElse(Long.MAX_VALUE)
-        && (event.source() == null || consumer.findResolutionAction() != Action.SKIP)
         && !formerCursors.hasPassed(event);
   }
 

@@ -80,21 +80,25 @@ public record FeedTimeline(
     return new FeedTimeline(
         range,
         startSequence,
-        Math.min(endSequence, findLowestPosition(backlogStart)),
+        Math.min(endSequence, findLowestPosition(backlogStart, range)),
         epochs,
         cursorLimit,
         readStarts);
   }
 
-  boolean hasRecordsFrom(RangePositions positions) {
-    return findLowestPosition(positions) < endSequence;
+  /** Returns whether the backup has a record at or after {@code positions} within {@code scope}. */
+  boolean hasRecordsFrom(RangePositions positions, HashRange scope) {
+    return range
+        .intersect(scope)
+        .filter(part -> findLowestPosition(positions, part) < endSequence)
+        .isPresent();
   }
 
-  /** A gap in {@code positions} stands for the consumer's start. */
-  private long findLowestPosition(RangePositions positions) {
+  /** A gap in {@code positions}, or a lower position, stands for the consumer's start. */
+  private long findLowestPosition(RangePositions positions, HashRange part) {
     return positions
-        .restrictTo(range)
-        .fillGaps(RangePositions.of(range, startSequence))
+        .restrictTo(part)
+        .mergeByMaximum(RangePositions.of(part, startSequence))
         .findMinimum()
         .orElseThrow();
   }

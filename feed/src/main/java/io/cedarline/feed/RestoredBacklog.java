@@ -28,7 +28,6 @@ public record RestoredBacklog(ConsumerConfig consumer) {
   public RangePositions verifyCursor(
       KeyedFeed feed, RangePositions positions, RangePositions epochIds, @Nullable Action action) {
     RangePositions verified = positions;
-    boolean hasEvents = listSourceFeeds().contains(feed);
     for (FeedTimeline timeline : feed.timelines()) {
       Set<EpochMatch> matches = timeline.compareEpochs(positions, epochIds);
       if (matches.contains(EpochMatch.DIFFERENT)) {
@@ -42,9 +41,8 @@ public record RestoredBacklog(ConsumerConfig consumer) {
                         : "restore a backup of the sink from before that, or set another sink"));
       }
       if (matches.contains(EpochMatch.MISSING)
-          || (hasEvents
-              && timeline.hasRecordsFrom(feed.backlogStart())
-              && matches.contains(EpochMatch.LATER))) {
+          || (matches.contains(EpochMatch.LATER)
+              && timeline.endSequence() > timeline.startSequence())) {
         if (action == null) {
           throw createUnverifiedError(feed, matches.contains(EpochMatch.MISSING));
         }
@@ -57,15 +55,20 @@ public record RestoredBacklog(ConsumerConfig consumer) {
   }
 
   private CedarlineException createUnverifiedError(KeyedFeed feed, boolean lacksEpoch) {
+    String alternative =
+        listSourceFeeds().contains(feed)
+            ? "send %s, which can repeat events"
+                .formatted(Action.REPLAY.formatRequest(consumer.name()))
+            : "it can lack events that were not restored, so create it again with a snapshot";
     return new CedarlineException(
         CursorResolution.UNVERIFIED_CURSOR,
-        ("the cursor of former consumer [%s] %s, so the backup cannot show which restored events it"
-                + " has passed. If the source never started from old disks and the cursor was not"
-                + " edited, send %s. Otherwise send %s, which can repeat events")
+        ("the cursor of former consumer [%s] %s, so the backup cannot show which of its events the"
+             + " consumer has received. If the source never started from old disks and the cursor"
+             + " was not edited, send %s. Otherwise %s")
             .formatted(
                 feed.id().consumerUuid(),
                 lacksEpoch ? "has no epoch or token" : "is from a leader elected after the backup",
                 Action.ADOPT.formatRequest(consumer.name()),
-                Action.REPLAY.formatRequest(consumer.name())));
+                alternative));
   }
 }

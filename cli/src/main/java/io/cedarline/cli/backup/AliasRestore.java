@@ -24,6 +24,9 @@ final class AliasRestore {
   /** The aliases that have a member in the backup which this run does not restore. */
   private final Set<String> incompleteAliases = new TreeSet<>();
 
+  /** The aliases that the backup has on an index which this run restores. */
+  private final Set<String> restoredAliases = new TreeSet<>();
+
   private final List<String> consumerNames;
   private final JsonNode currentAliases;
 
@@ -66,10 +69,13 @@ final class AliasRestore {
         .propertyStream()
         .filter(index -> !restoredNames.contains(index.getKey()))
         .forEach(index -> index.getValue().fieldNames().forEachRemaining(incompleteAliases::add));
+    restoredNames.forEach(
+        name -> storedAliases.path(name).fieldNames().forEachRemaining(restoredAliases::add));
     for (Map.Entry<String, JsonNode> index : currentAliases.properties()) {
       for (Map.Entry<String, JsonNode> alias : index.getValue().path("aliases").properties()) {
-        if (restoredNames.stream()
-            .noneMatch(name -> storedAliases.path(name).has(alias.getKey()))) {
+        // This run replaces an unfinished index together with its aliases, and fails on an open
+        // one.
+        if (!restoredAliases.contains(alias.getKey()) || restoredNames.contains(index.getKey())) {
           continue;
         }
         JsonNode stored = storedAliases.path(index.getKey()).path(alias.getKey());
@@ -80,7 +86,6 @@ final class AliasRestore {
                 // The only member takes the writes without a flag, until another is added.
                 || (findWriteFlag(alias.getValue()).isEmpty()
                     && countMembers(alias.getKey()) == 1
-                    && !restoredNames.contains(index.getKey())
                     && !transfer.isRestoring(index.getKey()));
         if (choices.containsKey(alias.getKey())) {
           hasChanged = "skip".equals(choices.get(alias.getKey()));
@@ -128,6 +133,39 @@ final class AliasRestore {
         // An interrupted run can have left these on an index that this run replaces later.
         consumerNames.forEach(leftConsumers::add);
         addConsumersOfMembers(alias.getKey(), leftConsumers, output);
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code index} is now the flagged write index of an alias, unlike in the backup.
+   */
+  boolean holdsOutdatedWriteAlias(Manifest.Index index) {
+    JsonNode stored = index.definition().path("aliases");
+    return currentAliases
+        .path(index.name())
+        .path("aliases")
+        .propertyStream()
+        .anyMatch(
+            alias ->
+                alias.getValue().path("is_write_index").asBoolean()
+                    && !stored.path(alias.getKey()).path("is_write_index").asBoolean());
+  }
+
+  /**
+   * Adds to {@code definition} those aliases of the unfinished index that the backup does not
+   * assign.
+   */
+  void keepAddedAliases(String indexName, ObjectNode definition, PrintWriter output) {
+    for (Map.Entry<String, JsonNode> alias :
+        currentAliases.path(indexName).path("aliases").properties()) {
+      if (!restoredAliases.contains(alias.getKey())) {
+        ObjectNode options = alias.getValue().deepCopy();
+        if (options.path("is_write_index").asBoolean()) {
+          addConsumersOfMembers(
+              alias.getKey(), options.withArrayProperty("leave_consumers"), output);
+        }
+        definition.withObjectProperty("aliases").set(alias.getKey(), options);
       }
     }
   }

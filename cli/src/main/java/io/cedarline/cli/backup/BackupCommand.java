@@ -1,6 +1,7 @@
 package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.metadata.state.IndexNames;
 import java.io.IOException;
@@ -45,6 +46,12 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Instant startTime = Instant.now();
+    // This precedes the aliases, so that they belong to these indices or the backup fails.
+    JsonNode settings =
+        transfer.sendRequest(
+            "GET",
+            "/" + ApiClient.encodeComponent(indexExpression) + "/_settings?allow_no_indices=false",
+            null);
     AliasBackup aliases = AliasBackup.read(transfer, indexExpression);
     JsonNode aliasesByIndex = aliases.selectedIndices();
     Map<String, List<JsonNode>> consumersByIndex = new HashMap<>();
@@ -53,7 +60,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     int formatVersion = LevelRange.SUPPORTED.oldest();
-    List<Manifest.Index> indices = new ArrayList<>();
+    List<IndexBackup.Result> results = new ArrayList<>();
     for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
       if (IndexNames.isPattern(indexExpression)
           && !indexExpression.contains(",")
@@ -69,14 +76,16 @@ public final class BackupCommand implements Callable<Integer> {
           IndexBackup.writeIndex(
               transfer,
               index.getKey(),
+              settings.path(index.getKey()).at("/settings/index/uuid").textValue(),
               index.getValue().path("aliases"),
               Objects.requireNonNull(consumersByIndex.get(index.getKey())),
               directory,
-              indices.size(),
+              results.size(),
               command.commandLine().getErr());
-      indices.add(result.entry());
+      results.add(result);
       formatVersion = Math.max(formatVersion, result.featureLevel());
     }
+    List<Manifest.Index> indices = addConsumers(results);
     directory.complete(
         new Manifest(formatVersion, startTime.toString(), Instant.now().toString(), indices),
         aliases.allMembers());
@@ -91,5 +100,29 @@ public final class BackupCommand implements Callable<Integer> {
     }
     output.println("The backup in [" + outputDirectory + "] is complete.");
     return 0;
+  }
+
+  /** Consumers can change while later indices are copied. */
+  private List<Manifest.Index> addConsumers(List<IndexBackup.Result> results)
+      throws IOException, InterruptedException {
+    List<JsonNode> movedConsumers = new ArrayList<>();
+    for (IndexBackup.Result result : results) {
+      result.consumers().update();
+      movedConsumers.addAll(result.consumers().retainMovedConsumers());
+    }
+    for (JsonNode consumer : movedConsumers) {
+      command
+          .commandLine()
+          .getOut()
+          .printf(
+              "Consumer [%s] followed alias [%s] to another index during the backup, which has both"
+                  + " on index [%s]. Repeat the backup to include the switch.%n",
+              consumer.path("name").asText(),
+              consumer.path("alias").asText(),
+              consumer.path("index").asText());
+    }
+    return results.stream()
+        .map(result -> result.consumers().addTo(result.entry(), movedConsumers))
+        .toList();
   }
 }

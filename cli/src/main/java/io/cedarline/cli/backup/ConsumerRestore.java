@@ -12,7 +12,6 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedTimeline;
 import io.cedarline.shard.backup.BackupEvents;
-import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.event.Event;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -26,13 +25,16 @@ final class ConsumerRestore {
   private final Transfer transfer;
   private final Manifest.Index index;
   private final List<JsonNode> consumers;
+  private final int backupLevel;
 
   /** The events that {@link #importEvents} has sent, for each consumer that has any. */
   private final Map<String, Long> eventCountsByName = new HashMap<>();
 
   private long pageNumber;
 
-  ConsumerRestore(Transfer transfer, Manifest.Index index, List<JsonNode> consumers) {
+  ConsumerRestore(
+      Transfer transfer, Manifest.Index index, List<JsonNode> consumers, int backupLevel) {
+    this.backupLevel = backupLevel;
     this.transfer = transfer;
     this.index = index;
     this.consumers = consumers;
@@ -47,6 +49,21 @@ final class ConsumerRestore {
         throw new IOException(
             "consumer [%s] already exists for index [%s]; delete it, or use --no-consumers"
                 .formatted(getName(existing), existing.path("index").asText()));
+      }
+    }
+  }
+
+  /**
+   * Deletes those of {@code backupConsumers} that an interrupted run has created and paused on the
+   * unfinished index. The index that replaces it would take them over, with their old settings.
+   */
+  void deleteInterruptedConsumers(List<JsonNode> backupConsumers) throws IOException {
+    for (JsonNode existing : transfer.listConsumers()) {
+      if (existing.path("index").asText().equals(index.name())
+          && existing.path("state").asText().equals("paused")
+          && backupConsumers.stream().anyMatch(each -> getName(each).equals(getName(existing)))
+          && transfer.isRestoring(index.name())) {
+        transfer.deleteConsumer(getName(existing));
       }
     }
   }
@@ -187,6 +204,9 @@ final class ConsumerRestore {
         for (JsonNode timeline : feed.path("timelines")) {
           timelines.add(FeedTimeline.decode(timeline.asText()).truncateAt(backlogStart).encode());
         }
+      } else if (backupLevel < FeatureLevel.THIRD && featureLevel >= FeatureLevel.FOURTH) {
+        // Release 0.3.0 restores such a backup, and stores no marker.
+        lastFeed.put("may_lack_marker", true);
       }
       references.set("former_feeds", formerFeeds);
     }
@@ -229,10 +249,9 @@ final class ConsumerRestore {
             getName(consumer), eventCount);
       }
       if (eventCount > 0 && !consumer.has("sink")) {
-        output.printf(
-            "  Continue with its last cursor. Without one, send %s or %s.%n",
-            Action.SKIP.formatRequest(getName(consumer)),
-            Action.REPLAY.formatRequest(getName(consumer)));
+        output.println(
+            "  Continue with its last cursor. A read without one gets an error with the _resolve"
+                + " requests that skip or replay those events.");
       }
       if (hasUnfinishedSnapshot(consumer)) {
         output.println(

@@ -1,7 +1,6 @@
 package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
@@ -15,10 +14,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the parts of one index. Thread-safe; the monitor guards the totals. */
@@ -27,11 +24,11 @@ final class IndexBackup {
   private static final int MAX_DESCRIPTION_ATTEMPT_COUNT = 100;
   private static final Duration DESCRIPTION_RETRY_DELAY = Duration.ofMillis(200);
 
-  /** A consumer that does not lag acknowledges an event within this time. */
-  private static final Duration ACKNOWLEDGEMENT_DELAY = Duration.ofSeconds(3);
-
-  /** {@code featureLevel} is that of the cluster after the last page, so it covers every row. */
-  record Result(Manifest.Index entry, int featureLevel) {}
+  /**
+   * @param entry lacks the consumers, which {@code consumers} adds
+   * @param featureLevel that of the cluster after the last page, so it covers every row
+   */
+  record Result(Manifest.Index entry, ConsumerBackup consumers, int featureLevel) {}
 
   private final Transfer transfer;
   private final String name;
@@ -51,9 +48,11 @@ final class IndexBackup {
     this.progress = progress;
   }
 
+  /** {@code initialUuid} is null for an index that was created just as the backup started. */
   static Result writeIndex(
       Transfer transfer,
       String name,
+      @Nullable String initialUuid,
       JsonNode aliases,
       List<JsonNode> consumers,
       BackupDirectory directory,
@@ -63,6 +62,10 @@ final class IndexBackup {
     try (ProgressBar progress = new ProgressBar(progressOutput, "backup " + name, FULL_PERCENT)) {
       IndexBackup backup = new IndexBackup(transfer, name, progress);
       JsonNode description = backup.describeIndex(false);
+      if (!description.path("name").asText().equals(name)
+          || (initialUuid != null && !description.path("uuid").asText().equals(initialUuid))) {
+        throw backup.createReplacementError();
+      }
       List<LoadRecord> firstLoads =
           description.path("feature_level").asInt() < FeatureLevel.THIRD
               ? null
@@ -134,7 +137,10 @@ final class IndexBackup {
       throws IOException, InterruptedException {
     String uuid = firstDescription.path("uuid").asText();
     int partCount = firstDescription.path("cursors").size();
-    ObjectNode backlogs = writeBacklogs(consumers, directory, indexNumber, partCount);
+    ConsumerBackup consumerBackup =
+        new ConsumerBackup(
+            transfer, firstDescription, pageSequences, directory, indexNumber, consumers);
+    consumerBackup.update();
     JsonNode description = awaitFinalDescription(uuid);
     String indexName = description.path("name").asText();
     Manifest.Index entry =
@@ -145,78 +151,16 @@ final class IndexBackup {
             description.withObjectProperty("definition").set("aliases", aliases),
             description.get("mapping_history"),
             description.get("write_histories"),
-            joinFeeds(backlogs, description.withObjectProperty("feeds")),
+            null,
             loads,
             tasks,
-            updateStatuses(consumers, indexName),
+            List.of(),
             documentCount,
             partCount,
             pageCount,
             nextSequence,
             keyWatermark);
-    return new Result(entry, description.path("feature_level").asInt());
-  }
-
-  /** Writes one part for each consumer, and returns their descriptions by its UUID. */
-  private ObjectNode writeBacklogs(
-      List<JsonNode> consumers, BackupDirectory directory, int indexNumber, int firstPartNumber)
-      throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + ACKNOWLEDGEMENT_DELAY.toNanos();
-    ObjectNode backlogs = Json.MAPPER.createObjectNode();
-    for (JsonNode consumer : consumers) {
-      String uuid = consumer.path("uuid").asText();
-      while (System.nanoTime() - deadlineNanos < 0
-          && new BacklogReader(transfer, name, uuid, pageSequences).readPage() != null) {
-        Thread.sleep(DESCRIPTION_RETRY_DELAY);
-      }
-      BacklogReader reader = new BacklogReader(transfer, name, uuid, pageSequences);
-      int partNumber = firstPartNumber + backlogs.size();
-      directory.writePart(indexNumber, partNumber, reader);
-      ObjectNode start =
-          backlogs
-              .putObject(uuid)
-              .put("part_number", partNumber)
-              .put("event_count", reader.getEventCount())
-              .put(
-                  "snapshot_acknowledged",
-                  hasLoggedSnapshot(consumer) && !reader.hasSnapshotCopies())
-              .putObject("backlog_start");
-      reader
-          .getBacklogStart()
-          .entries()
-          .forEach(entry -> start.put(entry.range().toString(), entry.position()));
-      backlogs
-          .withObjectProperty(uuid)
-          .set("timelines", Json.MAPPER.valueToTree(reader.getTimelines()));
-    }
-    return backlogs;
-  }
-
-  /** Returns whether every copy was logged before {@code status}, which precedes all pages. */
-  private static boolean hasLoggedSnapshot(JsonNode status) {
-    return List.of("delivering", "completed").contains(status.at("/snapshot/state").asText());
-  }
-
-  /** Omits a consumer that was deleted during the backup, because its backlog may be incomplete. */
-  private static ObjectNode joinFeeds(ObjectNode backlogs, ObjectNode feeds) {
-    backlogs.retain(feeds.propertyStream().map(Map.Entry::getKey).toList());
-    backlogs.forEachEntry(
-        (uuid, backlog) -> ((ObjectNode) backlog).setAll(feeds.withObjectProperty(uuid)));
-    return backlogs;
-  }
-
-  /** A consumer's lag must include the writes that the pages gained since the start. */
-  private List<JsonNode> updateStatuses(List<JsonNode> consumers, String indexName)
-      throws IOException {
-    Map<JsonNode, JsonNode> statusesByUuid =
-        transfer.listConsumers(indexName).stream()
-            .collect(Collectors.toMap(status -> status.path("uuid"), status -> status));
-    return consumers.stream()
-        .map(
-            consumer ->
-                statusesByUuid.getOrDefault(
-                    consumer.path("uuid"), consumer.<ObjectNode>deepCopy().putNull("lag_events")))
-        .toList();
+    return new Result(entry, consumerBackup, description.path("feature_level").asInt());
   }
 
   /** Within a generation fields are only added, so the last mappings fit every page. */
@@ -225,10 +169,7 @@ final class IndexBackup {
       JsonNode description = describeIndex(true);
       if (!description.path("uuid").asText().equals(uuid)
           || !generations.equals(Set.of(description.path("generation").asInt()))) {
-        throw new IOException(
-            "index ["
-                + name
-                + "] was replaced or rolled over during the backup; repeat the backup");
+        throw createReplacementError();
       }
       if (description.path("definition_version").asLong() >= definitionVersion) {
         return description;
@@ -238,6 +179,11 @@ final class IndexBackup {
     throw new IOException(
         "the node lacks version %d of the definition of index [%s]"
             .formatted(definitionVersion, name));
+  }
+
+  private IOException createReplacementError() {
+    return new IOException(
+        "index [" + name + "] was replaced or rolled over during the backup; repeat the backup");
   }
 
   /** Follows one cursor to its end. One thread owns an instance. */

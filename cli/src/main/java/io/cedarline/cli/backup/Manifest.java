@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.LevelRange;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
   List<JsonNode> listConsumers(Index index) {
     Set<JsonNode> laterNames =
         indices.stream()
-            .dropWhile(each -> !each.name().equals(index.name()))
+            .dropWhile(each -> !each.equals(index))
             .skip(1)
             .flatMap(later -> later.consumers().stream())
             .map(consumer -> consumer.path("name"))
@@ -54,6 +56,21 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
     return index.consumers().stream()
         .filter(consumer -> !laterNames.contains(consumer.path("name")))
         .toList();
+  }
+
+  /**
+   * Returns -1 if no index has {@code name}. A backup by 0.4.0 has an index twice if an alias of it
+   * replaced another index meanwhile, and the copy under the alias has no consumers.
+   */
+  int findIndexNumber(String name) {
+    return IntStream.range(0, indices.size())
+        .boxed()
+        .filter(number -> indices.get(number).name().equals(name))
+        .max(
+            Comparator.comparingInt((Integer number) -> indices.get(number).consumers().size())
+                .thenComparingInt(
+                    number -> indices.get(number).definition().path("aliases").size()))
+        .orElse(-1);
   }
 
   /** Keeps the nodes of {@code json}, because a conversion would lose the spelling of numbers. */
@@ -86,7 +103,7 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
    * @param feeds by consumer UUID, the part with its undelivered events, and what its status omits
    * @param loads the records of loaded files before the first page; null below feature level 3
    * @param tasks the keyed by-query tasks after the last page; null below feature level 4
-   * @param consumers those of the backup's start, each with its status after the index's last page
+   * @param consumers those after the backup's last page, each with its status
    * @param nextSequence above every sequence number in the backup
    * @param keyWatermark the outcome of an idempotency key dated below this may be missing
    */
@@ -107,6 +124,25 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
       long pageCount,
       long nextSequence,
       long keyWatermark) {
+    Index withConsumers(List<JsonNode> newConsumers, JsonNode newFeeds) {
+      return new Index(
+          name,
+          uuid,
+          originalUuid,
+          definition,
+          mappingHistory,
+          writeHistories,
+          newFeeds,
+          loads,
+          tasks,
+          newConsumers,
+          documentCount,
+          partCount,
+          pageCount,
+          nextSequence,
+          keyWatermark);
+    }
+
     boolean hasHistories() {
       return mappingHistory != null;
     }

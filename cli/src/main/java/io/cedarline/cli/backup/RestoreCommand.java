@@ -112,7 +112,7 @@ public final class RestoreCommand implements Callable<Integer> {
     List<String> names = manifest.indices().stream().map(Manifest.Index::name).toList();
     SortedMap<Integer, Manifest.Index> selected = new TreeMap<>();
     for (String name : Objects.requireNonNullElse(indexNames, names)) {
-      int number = names.indexOf(name);
+      int number = manifest.findIndexNumber(name);
       if (number < 0) {
         throw new IllegalArgumentException("the backup has no index [" + name + "], only " + names);
       }
@@ -146,7 +146,8 @@ public final class RestoreCommand implements Callable<Integer> {
     return new ConsumerRestore(
         transfer,
         index,
-        skipsConsumers || newName != null ? List.of() : manifest.listConsumers(index));
+        skipsConsumers || newName != null ? List.of() : manifest.listConsumers(index),
+        manifest.formatVersion());
   }
 
   /** No index opens before all have their aliases and outcomes, because an alias can span them. */
@@ -182,25 +183,29 @@ public final class RestoreCommand implements Callable<Integer> {
       }
     }
     List<IndexRestore> restores = new ArrayList<>();
-    // An existing index comes first, so that its refusal leaves no new index unfinished.
+    // An existing index comes first, so that its refusal leaves no new index unfinished. An alias
+    // must leave an unfinished index before another can become its write index.
     for (Map.Entry<Integer, Manifest.Index> entry :
         indices.entrySet().stream()
-            .sorted(Comparator.comparing(each -> !currentAliases.has(each.getValue().name())))
+            .sorted(
+                Comparator.comparing(
+                        (Map.Entry<Integer, Manifest.Index> each) ->
+                            !currentAliases.has(each.getValue().name()))
+                    .thenComparing(each -> !aliases.holdsOutdatedWriteAlias(each.getValue())))
             .toList()) {
       Manifest.Index index = entry.getValue();
       String name = Objects.requireNonNullElse(newName, index.name());
       ObjectNode request =
           createRequest(manifest, index).set("definition", adaptDefinition(index, aliases));
+      ConsumerRestore consumers = planConsumers(manifest, index);
+      if (newName == null && currentAliases.has(name)) {
+        consumers.deleteInterruptedConsumers(index.consumers());
+      }
       JsonNode response =
           transfer.sendRequest("PUT", "/" + ApiClient.encodeComponent(name) + "/_restore", request);
       restores.add(
           new IndexRestore(
-              transfer,
-              entry.getKey(),
-              index,
-              name,
-              response.path("uuid").asText(),
-              planConsumers(manifest, index)));
+              transfer, entry.getKey(), index, name, response.path("uuid").asText(), consumers));
     }
     for (IndexRestore restore : restores) {
       restore.importPages(directory, command.commandLine().getErr());
@@ -276,6 +281,10 @@ public final class RestoreCommand implements Callable<Integer> {
       aliases.adaptAliases(
           index.name(), definition.withObjectProperty("aliases"), command.commandLine().getOut());
     }
+    aliases.keepAddedAliases(
+        Objects.requireNonNullElse(newName, index.name()),
+        definition,
+        command.commandLine().getOut());
     if (!index.hasHistories()) {
       new MissingHistories(index)
           .adaptDefinition(

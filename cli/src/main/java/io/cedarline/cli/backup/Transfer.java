@@ -7,6 +7,7 @@ import io.cedarline.client.http.ApiResponse;
 import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.feed.FeedErrors;
 import io.cedarline.launcher.support.ConnectionOptions;
 import io.cedarline.launcher.support.Tasks;
 import java.io.IOException;
@@ -96,6 +97,17 @@ final class Transfer {
   /** Returns the status of every consumer of one index. It needs no metadata majority. */
   List<JsonNode> listConsumers(String indexName) throws IOException {
     return readConsumers("/_feed?index=" + URLEncoder.encode(indexName, StandardCharsets.UTF_8));
+  }
+
+  /** A retry can find the consumer deleted. */
+  void deleteConsumer(String name) throws IOException {
+    try {
+      sendRequest("DELETE", "/_feed/" + ApiClient.encodeComponent(name), null);
+    } catch (ApiException e) {
+      if (!e.getErrorType().equals(FeedErrors.CONSUMER_NOT_FOUND.name())) {
+        throw e;
+      }
+    }
   }
 
   private List<JsonNode> readConsumers(String path) throws IOException {

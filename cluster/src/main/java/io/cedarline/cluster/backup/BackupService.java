@@ -21,6 +21,7 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.transport.Lane;
+import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.metadata.fence.Fences;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.group.Resolved;
@@ -253,6 +254,11 @@ public final class BackupService {
                     ErrorType.ILLEGAL_ARGUMENT,
                     "[lacks_backlog] needs feature level " + FeatureLevel.THIRD);
               }
+              if (state.featureLevel() < FeatureLevel.FOURTH && references.hasUnmarkedFeed()) {
+                throw new CedarlineException(
+                    ErrorType.ILLEGAL_ARGUMENT,
+                    "[may_lack_marker] needs feature level " + FeatureLevel.FOURTH);
+              }
               return metadata.submit(references, TIMEOUT);
             })
         .thenAccept(_ -> {});
@@ -312,7 +318,8 @@ public final class BackupService {
         .resolve(state -> RestoreCommands.getIndex(state, indexUuid))
         .thenCompose(
             index ->
-                executeCommand(indexUuid, new ShardCommand.FinishImport())
+                logConsumerSet(indexUuid)
+                    .thenCompose(_ -> executeCommand(indexUuid, new ShardCommand.FinishImport()))
                     .thenCompose(_ -> documents.refresh(index, TIMEOUT))
                     .thenCompose(_ -> awaitSearchable(index)))
         .thenCompose(_ -> metadata.submit(new FinishRestore(indexUuid), TIMEOUT))
@@ -346,5 +353,15 @@ public final class BackupService {
 
   private CompletableFuture<Void> executeCommand(UUID indexUuid, ShardCommand command) {
     return router.executeCommand(indexUuid, HashRange.ALL, command, TIMEOUT);
+  }
+
+  /** No request has waited for the shards to log a consumer that a replaced restore has left. */
+  private CompletableFuture<Void> logConsumerSet(UUID indexUuid) {
+    ClusterState state = metadata.getState();
+    return executeCommand(
+        indexUuid,
+        new ShardCommand.SetConsumers(
+            RestoreCommands.getIndex(state, indexUuid).consumerSetVersion(),
+            state.getConsumers(indexUuid).stream().map(ConsumerConfig::registration).toList()));
   }
 }

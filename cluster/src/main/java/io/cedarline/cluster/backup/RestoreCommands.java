@@ -1,7 +1,11 @@
 package io.cedarline.cluster.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.metadata.group.CommandTarget;
 import io.cedarline.metadata.group.CommandTarget.Access;
 import io.cedarline.metadata.group.MetadataCommand;
@@ -14,6 +18,7 @@ import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.ClusterStateBuilder;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.NodeInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +28,9 @@ public final class RestoreCommands {
   private RestoreCommands() {}
 
   /**
-   * Creates an index that refuses clients. It replaces an unfinished restore of that name, with its
-   * consumers: neither has seen a write. A late attempt changes nothing.
+   * Creates an index that refuses clients. It replaces an unfinished restore of that name, which
+   * has seen no write, and takes over the consumers that no backup has defined. A late attempt
+   * changes nothing.
    */
   public record BeginRestore(
       CreateIndex creation,
@@ -52,10 +58,22 @@ public final class RestoreCommands {
       }
       ClusterStateBuilder builder = state.toBuilder();
       IndexMetadata existing = state.indices().get(definition.name());
+      List<ConsumerConfig> keptConsumers = new ArrayList<>();
       if (existing != null && existing.restoring()) {
-        state
-            .getConsumers(existing.uuid())
-            .forEach(consumer -> builder.removeConsumer(consumer.name()));
+        for (ConsumerConfig consumer : state.getConsumers(existing.uuid())) {
+          builder.removeConsumer(consumer.name());
+          if (consumer.formerFeeds().isEmpty() && !consumer.lacksBacklog()) {
+            keptConsumers.add(consumer.withIndexUuid(definition.uuid()));
+          }
+        }
+        if (!keptConsumers.isEmpty() && state.featureLevel() < FeatureLevel.FOURTH) {
+          // A shard leader of release 0.4.0 would log them before the import begins.
+          throw new CedarlineException(
+              new ErrorType(409, "resource_in_use_exception"),
+              "the unfinished index [%s] has the consumers %s, which move to its replacement only from feature level 4; delete them, and create them again after the restore"
+                  .formatted(
+                      existing.name(), keptConsumers.stream().map(ConsumerConfig::name).toList()));
+        }
         DeleteIndices.removeIndex(state, builder, existing, epochMillis);
       }
       ClusterState created =
@@ -63,12 +81,14 @@ public final class RestoreCommands {
               .apply(builder.build(), epochMillis);
       // The backup may hold outcomes of any feature level.
       IndexMetadata.LegacyIds legacyIds = new IndexMetadata.LegacyIds(0, state.version() + 1);
-      return UpdateAliases.addAll(created, creation.aliases()).toBuilder()
-          .putIndex(
-              getIndex(created, definition.uuid())
-                  .withLegacyIds(legacyIds)
-                  .withRestore(true, source))
-          .build();
+      ClusterStateBuilder result =
+          UpdateAliases.addAll(created, creation.aliases()).toBuilder()
+              .putIndex(
+                  getIndex(created, definition.uuid())
+                      .withLegacyIds(legacyIds)
+                      .withRestore(true, source));
+      keptConsumers.forEach(result::putConsumer);
+      return result.build();
     }
   }
 

@@ -37,6 +37,12 @@ public record RestoreReferences(
       List<ConsumerConfig.KeyedFeed> formerFeeds,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBacklog) {}
 
+  boolean hasUnmarkedFeed() {
+    return consumers.stream()
+        .flatMap(consumer -> consumer.formerFeeds.stream())
+        .anyMatch(ConsumerConfig.KeyedFeed::mayLackMarker);
+  }
+
   @Override
   public List<CommandTarget> listTargets(ClusterState state) {
     return CommandTarget.ofIndex(state, indexUuid, CommandTarget.Access.WRITE);

@@ -2,6 +2,7 @@ package io.cedarline.cluster.feed;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.SinkConfig;
@@ -133,7 +134,8 @@ public final class ConsumerCommands {
   }
 
   /**
-   * Replaces the resolution of the consumer {@code uuid}. Only an adoption changes its positions.
+   * Adds to the decisions of the consumer {@code uuid}, or replaces its only one below feature
+   * level 4. Only an adoption changes its positions.
    */
   public record ResolveCursors(String name, UUID uuid, CursorResolution resolution)
       implements MetadataCommand {
@@ -151,11 +153,21 @@ public final class ConsumerCommands {
             "consumer [" + name + "] was deleted during the request");
       }
       CursorResolution previous = consumer.resolution();
-      CursorResolution merged =
-          previous == null || resolution.action() == CursorResolution.Action.ADOPT
+      boolean isAdoption = resolution.action() == CursorResolution.Action.ADOPT;
+      CursorResolution latest =
+          previous == null || isAdoption
               ? resolution
-              : new CursorResolution(resolution.action(), previous.adoptedSinkPositions());
-      return state.toBuilder().putConsumer(consumer.withResolution(merged)).build();
+              : new CursorResolution(
+                  resolution.action(), previous.adoptedSinkPositions(), resolution.decisions());
+      return state.toBuilder()
+          .putConsumer(
+              consumer
+                  .withResolution(
+                      state.featureLevel() < FeatureLevel.FOURTH
+                          ? latest
+                          : latest.appendTo(previous))
+                  .withLacksBacklog(consumer.lacksBacklog() && isAdoption))
+          .build();
     }
   }
 

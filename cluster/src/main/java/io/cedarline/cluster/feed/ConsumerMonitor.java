@@ -27,6 +27,7 @@ import io.cedarline.shard.ShardStatus;
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.consumer.ResolutionScope;
 import io.cedarline.shard.consumer.SnapshotScan;
 import java.time.Duration;
 import java.util.List;
@@ -142,8 +143,14 @@ final class ConsumerMonitor {
     if (lag != null && lag.estimated() && lag.eventCount() == 0) {
       lag = new ShardLag(1, true, lag.millis(), lag.retainedBytes());
     }
+    String error =
+        total.state() == State.FAILED
+                && total.error() != null
+                && clusterState.featureLevel() >= FeatureLevel.FOURTH
+            ? ResolutionScope.narrowRequests(total.error(), consumer.name(), HashRange.ALL)
+            : total.error();
     return new ConsumerStatus(
-        consumer, state, lag, total.snapshot(), total.error(), total.keylessWriteCount());
+        consumer, state, lag, total.snapshot(), error, total.keylessWriteCount());
   }
 
   private CompletableFuture<List<ShardReport>> requestReports(

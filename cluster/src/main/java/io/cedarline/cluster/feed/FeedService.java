@@ -44,15 +44,20 @@ import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.CursorResolution;
 import io.cedarline.shard.consumer.CursorResolution.Action;
+import io.cedarline.shard.consumer.CursorResolution.Decision;
 import io.cedarline.shard.consumer.ReadStarts;
+import io.cedarline.shard.consumer.ResolutionScope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The feed API of a node, which also runs its publishers. Thread-safe; no method blocks. */
 public final class FeedService {
@@ -184,18 +189,24 @@ public final class FeedService {
     return changeConsumer(name, new SetConsumerSink(name, sink), timeout);
   }
 
-  /** Records the operator's decision. An adoption covers only the sink's present cursor. */
-  public CompletableFuture<Boolean> resolveCursors(String name, Action action, Duration timeout) {
+  /**
+   * Records the operator's decision. An adoption covers only the sink's present cursor.
+   *
+   * @param scope null for every refusal that {@code action} can answer
+   */
+  public CompletableFuture<Boolean> resolveCursors(
+      String name, Action action, @Nullable ResolutionScope scope, Duration timeout) {
     Deadline deadline = Deadline.after(runtime.getClock(), timeout);
     return metadata
         .submitPrepared(
-            resolveConsumer(name).thenCompose(consumer -> prepareResolution(consumer, action)),
+            resolveConsumer(name)
+                .thenCompose(consumer -> prepareResolution(consumer, action, scope)),
             timeout)
         .thenCompose(_ -> fenceWaiter.awaitFenced(selectChanges(name), deadline));
   }
 
   private CompletableFuture<MetadataCommand> prepareResolution(
-      ConsumerConfig consumer, Action action) {
+      ConsumerConfig consumer, Action action, @Nullable ResolutionScope scope) {
     if (metadata.getState().featureLevel() < FeatureLevel.THIRD) {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT,
@@ -207,6 +218,10 @@ public final class FeedService {
           ErrorType.ILLEGAL_ARGUMENT,
           "consumer [" + consumer.name() + "] has no restored events to skip or replay");
     }
+    if (scope != null) {
+      validateScope(consumer, action, scope);
+    }
+    List<Decision> decisions = scope == null ? List.of() : List.of(new Decision(scope, action));
     SinkConfig sink = consumer.sink();
     CompletableFuture<RangePositions> positions =
         sink == null || action != Action.ADOPT
@@ -215,7 +230,46 @@ public final class FeedService {
     return positions.thenApply(
         adopted ->
             new ResolveCursors(
-                consumer.name(), consumer.uuid(), new CursorResolution(action, adopted)));
+                consumer.name(),
+                consumer.uuid(),
+                new CursorResolution(action, adopted, decisions)));
+  }
+
+  private void validateScope(ConsumerConfig consumer, Action action, ResolutionScope scope) {
+    String problem = null;
+    if (metadata.getState().featureLevel() < FeatureLevel.FOURTH) {
+      problem =
+          "[cause] and [range] need feature level 4; upgrade every node, and send [PUT"
+              + " /_cluster/feature_level?level=4]";
+    } else if (!scope.cause().accepts(action)) {
+      problem =
+          "[action] [%s] does not answer [cause] [%s]"
+              .formatted(action.name().toLowerCase(Locale.ROOT), scope.cause().getApiName());
+    } else if (consumer.sink() != null && !scope.range().equals(HashRange.ALL)) {
+      problem =
+          "consumer [%s] has a sink, so it has no slice for [range]".formatted(consumer.name());
+    }
+    if (problem != null) {
+      throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, problem);
+    }
+  }
+
+  /** Limits the requests that a refusal of {@code operation} advises to the reader's slice. */
+  private <T> CompletableFuture<T> narrowAdvice(
+      CompletableFuture<T> operation, ConsumerConfig consumer, Supplier<HashRange> slice) {
+    return operation.exceptionallyCompose(
+        failure ->
+            CompletableFuture.failedFuture(
+                Futures.unwrap(failure) instanceof CedarlineException refusal
+                        && refusal.getType().equals(CursorResolution.UNVERIFIED_CURSOR)
+                        && metadata.getState().featureLevel() >= FeatureLevel.FOURTH
+                    ? new CedarlineException(
+                        refusal.getType(),
+                        ResolutionScope.narrowRequests(
+                            refusal.getReason(),
+                            consumer.name(),
+                            consumer.sink() == null ? slice.get() : HashRange.ALL))
+                    : failure));
   }
 
   private CompletableFuture<RangePositions> fetchSinkCursor(
@@ -284,7 +338,22 @@ public final class FeedService {
   public CompletableFuture<PullResult> readEvents(String name, PullRequest request) {
     return fences
         .resolveForRead(state -> getReadableConsumer(state, name), FeedService::getIndexUuids)
-        .thenCompose(consumer -> pullCoordinator.readEvents(consumer.value(), request));
+        .thenApply(Resolved::value)
+        .thenCompose(
+            consumer ->
+                narrowAdvice(
+                    pullCoordinator.readEvents(consumer, request),
+                    consumer,
+                    () -> getSlice(consumer, request)));
+  }
+
+  private static HashRange getSlice(ConsumerConfig consumer, PullRequest request) {
+    if (request.slice() != null) {
+      return request.slice();
+    }
+    return request.cursor() == null
+        ? HashRange.ALL
+        : FeedCursor.decode(request.cursor(), consumer).scope();
   }
 
   /** During a restore, the consumer may still lack its events and refuse its former cursors. */
@@ -316,7 +385,9 @@ public final class FeedService {
                     ErrorType.ILLEGAL_ARGUMENT,
                     "consumer [" + name + "] has a sink, whose cursor alone releases history");
               }
-              return acknowledgePositions(consumer, FeedCursor.decode(cursor, consumer), timeout);
+              FeedCursor decoded = FeedCursor.decode(cursor, consumer);
+              return narrowAdvice(
+                  acknowledgePositions(consumer, decoded, timeout), consumer, decoded::scope);
             });
   }
 

@@ -340,7 +340,7 @@ class FeedServiceTest {
     writeDocuments(10);
     assertThat(awaitTopicEvents("pricing")).hasSize(5);
     assertThat(getPricingStatus().lastError()).contains("/_feed/pricing/_resolve?action=adopt");
-    cluster.await(getFeed().resolveCursors("pricing", Action.ADOPT, TIMEOUT));
+    cluster.await(getFeed().resolveCursors("pricing", Action.ADOPT, null, TIMEOUT));
     createPushConsumer("pricing", Origin.CLIENT);
     assertThat(awaitTopicEvents("pricing")).hasSize(15);
     restartFirstLeader();

@@ -1,7 +1,6 @@
 package io.cedarline.feed.lag;
 
 import io.cedarline.feed.ConsumerConfig;
-import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventPage;
 import io.cedarline.shard.event.Origin;
@@ -43,11 +42,7 @@ record CountedInterval(
         consumer.registration().origins().stream()
             .mapToDouble(origin -> countsByOrigin.getOrDefault(origin, 0))
             .sum();
-    // A restored consumer has no snapshot in this log, so each event that names it is restored.
-    int recipientCount =
-        consumer.findResolutionAction() == Action.SKIP
-            ? 0
-            : countsByRecipient.getOrDefault(consumer.uuid(), 0);
+    int recipientCount = countsByRecipient.getOrDefault(consumer.uuid(), 0);
     return (originCount + recipientCount) / (end - start);
   }
 }

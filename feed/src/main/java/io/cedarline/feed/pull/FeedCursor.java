@@ -17,6 +17,7 @@ import io.cedarline.feed.RestoredBacklog;
 import io.cedarline.shard.consumer.CursorResolution;
 import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.consumer.Epochs;
+import io.cedarline.shard.consumer.ResolutionScope.Cause;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
@@ -126,7 +127,7 @@ public record FeedCursor(
                   feeds.getFirst(),
                   cursor.positions,
                   cursor.epochIds,
-                  consumer.findResolutionAction());
+                  cursor.findDecision(consumer));
       cursor = cursor.withPositions(verified, cursor.epochIds);
     }
     return new IssuedCursor(issued.feed, cursor).convertFor(consumer);
@@ -192,9 +193,13 @@ public record FeedCursor(
         scope, newPositions.restrictTo(scope), newEpochIds, formerCursors, firstReadId);
   }
 
+  private @Nullable Action findDecision(ConsumerConfig consumer) {
+    return consumer.findResolutionAction(Cause.UNVERIFIED_CURSOR, scope);
+  }
+
   /** A shard checks a position in a gap of the epoch ids, but not one with the initial id. */
   private FeedCursor applyAdoption(ConsumerConfig consumer) {
-    return consumer.findResolutionAction() == Action.ADOPT
+    return findDecision(consumer) == Action.ADOPT
         ? withPositions(positions, epochIds.fillGaps(RangePositions.of(scope, Epochs.INITIAL_ID)))
         : this;
   }
@@ -222,7 +227,7 @@ public record FeedCursor(
     if (!positions.covers(scope)
         && firstReadId == NO_READ_ID
         && formerCursors.entries().isEmpty()
-        && consumer.findResolutionAction() != Action.ADOPT) {
+        && findDecision(consumer) != Action.ADOPT) {
       throw new CedarlineException(
           CursorResolution.UNVERIFIED_CURSOR,
           ("[cursor] was issued at feature level 1 while a shard was unavailable, and has no"

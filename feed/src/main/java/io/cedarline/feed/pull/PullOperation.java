@@ -13,6 +13,7 @@ import io.cedarline.feed.FormerCursors;
 import io.cedarline.feed.RestoredBacklog;
 import io.cedarline.shard.consumer.CursorResolution;
 import io.cedarline.shard.consumer.CursorResolution.Action;
+import io.cedarline.shard.consumer.ResolutionScope.Cause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -111,13 +112,17 @@ final class PullOperation {
       LongSupplier readIdGenerator) {
     this.readIdGenerator = readIdGenerator;
     this.slots = slots;
-    this.consumer = consumer;
-    Action action = consumer.findResolutionAction();
+    Action action = consumer.findResolutionAction(Cause.MISSING_CURSOR, cursor.scope());
+    // The shards do not know the slice, so they get only the decision for this read.
+    this.consumer =
+        consumer.withResolution(
+            action == Action.SKIP && cursor.formerCursors().entries().isEmpty()
+                ? new CursorResolution(action, RangePositions.EMPTY)
+                : null);
     // A read of a push consumer only observes it.
     hasUnresolvedBacklog =
         consumer.sink() == null
-            && action != Action.REPLAY
-            && action != Action.SKIP
+            && action == null
             && !new RestoredBacklog(consumer).listSourceFeeds().isEmpty();
     this.loop = loop;
     this.client = client;

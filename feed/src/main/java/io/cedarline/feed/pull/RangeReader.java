@@ -9,6 +9,7 @@ import io.cedarline.feed.EventScan;
 import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedEvent;
 import io.cedarline.feed.RenderingPage;
+import io.cedarline.feed.RestoredEvents;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
@@ -16,6 +17,7 @@ import io.cedarline.shard.consumer.CursorResolution;
 import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.consumer.ResolutionScope.Cause;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +25,6 @@ import java.util.concurrent.Executor;
 
 /** Serves a {@link RangeRead} from a local replica. Thread-safe. */
 public final class RangeReader {
-  private static final int PROBE_PAGE_BYTES = 128 << 10;
-
   private final CommitWaiters waiters;
   private final Executor renderer;
 
@@ -94,51 +94,59 @@ public final class RangeReader {
               new ShardCommand.RecordReadStart(read.consumer().uuid(), read.firstReadId(), range))
           .thenCompose(_ -> fillGaps(replica, read, range));
     }
-    if (!read.hasUnresolvedBacklog() || !read.formerCursors().entries().isEmpty()) {
-      return CompletableFuture.completedFuture(positions);
-    }
+    return read.formerCursors().entries().isEmpty()
+        ? resolveRestoredEvents(replica, read, range, positions)
+            .exceptionallyCompose(
+                failure -> CompletableFuture.failedFuture(FeedErrors.translateFailure(failure)))
+        : CompletableFuture.completedFuture(positions);
+  }
+
+  /**
+   * A commit does not record which restored events the consumer's former cursors have passed. A
+   * read that starts at a committed position before their end therefore fails with a 409, or
+   * follows the operator's decision. A position from the cursor is never in doubt.
+   */
+  private static CompletableFuture<RangePositions> resolveRestoredEvents(
+      ShardReplica replica, RangeRead read, HashRange range, RangePositions positions) {
     long committedPosition =
         positions.entries().stream()
             .filter(entry -> !read.positions().covers(entry.range()))
             .mapToLong(RangePositions.Entry::position)
             .min()
             .orElse(Long.MAX_VALUE);
-    return requireNoRestoredEvent(replica, read.consumer().name(), committedPosition)
-        .thenApply(_ -> positions)
-        .exceptionallyCompose(
-            failure -> CompletableFuture.failedFuture(FeedErrors.translateFailure(failure)));
+    boolean skipsEvents =
+        read.consumer().findResolutionAction(Cause.MISSING_CURSOR, range) == Action.SKIP;
+    if (!skipsEvents && !read.hasUnresolvedBacklog()) {
+      return CompletableFuture.completedFuture(positions);
+    }
+    return RestoredEvents.existFrom(replica, committedPosition)
+        .thenCompose(
+            exist -> {
+              if (!exist) {
+                return CompletableFuture.completedFuture(positions);
+              }
+              if (!skipsEvents) {
+                throw createMissingCursorError(read.consumer().name());
+              }
+              return RestoredEvents.findEnd(replica, committedPosition)
+                  .thenApply(
+                      end ->
+                          read.positions()
+                              .restrictTo(range)
+                              .fillGaps(positions.mergeByMaximum(RangePositions.of(range, end))));
+            });
   }
 
-  /**
-   * Fails with a 409 if {@code position} lies within the restored events, which precede all others.
-   * A commit does not record which later ones the consumer's former cursors have passed.
-   */
-  private static CompletableFuture<Void> requireNoRestoredEvent(
-      ShardReplica replica, String consumerName, long position) {
-    if (position >= replica.getFeedState().nextSequence()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return replica
-        .readEvents(position, Integer.MAX_VALUE, PROBE_PAGE_BYTES)
-        .thenCompose(
-            page -> {
-              // After a split, a page omits the sibling's events.
-              if (page.events().isEmpty()) {
-                return requireNoRestoredEvent(replica, consumerName, page.nextSequence());
-              }
-              if (page.events().getFirst().source() == null) {
-                return CompletableFuture.completedFuture(null);
-              }
-              throw new CedarlineException(
-                  CursorResolution.UNVERIFIED_CURSOR,
-                  ("consumer [%s] was restored with events that it may have received after the"
-                       + " backup. Read from its last cursor. Without one, send %s to discard those"
-                       + " events, or %s to receive them all")
-                      .formatted(
-                          consumerName,
-                          Action.SKIP.formatRequest(consumerName),
-                          Action.REPLAY.formatRequest(consumerName)));
-            });
+  private static CedarlineException createMissingCursorError(String consumerName) {
+    return new CedarlineException(
+        CursorResolution.UNVERIFIED_CURSOR,
+        ("consumer [%s] was restored with events that it may have received after the"
+                + " backup. Read from its last cursor. Without one, send %s to discard those"
+                + " events, or %s to receive them all")
+            .formatted(
+                consumerName,
+                Action.SKIP.formatRequest(consumerName),
+                Action.REPLAY.formatRequest(consumerName)));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.cedarline.feed.push;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Backoff;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
@@ -98,6 +99,9 @@ final class ConsumerPublisher implements RequestBudget.Holder {
   }
 
   void setConfig(ConsumerConfig newConfig) {
+    if (!Objects.equals(consumer.resolution(), newConfig.resolution())) {
+      deliveries.values().forEach(ShardDelivery::discardFormerCursors);
+    }
     consumer = newConfig;
   }
 
@@ -158,19 +162,41 @@ final class ConsumerPublisher implements RequestBudget.Holder {
 
   /** It holds no reservation, so a slow sink delays no other consumer. */
   private void queryFormerCursors(List<ShardDelivery> blockedDeliveries) {
-    FormerCursorQuery.fetchCursors(consumer, sinkClient)
+    Futures.collectAll(
+            blockedDeliveries.stream().map(ShardDelivery::checkRestoredEventsLeft).toList())
+        .thenComposeAsync(
+            eventsLeft ->
+                FormerCursorQuery.fetchCursors(
+                        consumer, sinkClient, runtime.getFeatureLevel().getCommitted())
+                    .thenComposeAsync(
+                        query -> claimSink(query, blockedDeliveries, eventsLeft), loop),
+            loop)
         .whenCompleteAsync(
-            (query, failure) -> {
-              for (ShardDelivery delivery : blockedDeliveries) {
-                if (failure != null) {
-                  delivery.suspend(FeedErrors.describeFailure(failure));
-                } else {
-                  delivery.handleFormerCursors(query);
-                }
+            (hasSentClaim, failure) -> {
+              if (failure != null) {
+                blockedDeliveries.forEach(
+                    delivery -> delivery.suspend(FeedErrors.describeFailure(failure)));
               }
-              resumeAfter(Duration.ZERO);
+              resumeAfter(failure == null && hasSentClaim ? MIN_BACKOFF : Duration.ZERO);
             },
             loop);
+  }
+
+  /**
+   * Sends at most one claim, and completes with whether it did. The next query shows its effect,
+   * and that of any concurrent request.
+   */
+  private CompletableFuture<Boolean> claimSink(
+      FormerCursorQuery query, List<ShardDelivery> blockedDeliveries, List<Boolean> eventsLeft) {
+    List<AppendRequest> claims = new ArrayList<>();
+    if (Objects.equals(query.consumer().resolution(), consumer.resolution())) {
+      for (int i = 0; i < blockedDeliveries.size(); i++) {
+        claims.addAll(blockedDeliveries.get(i).handleFormerCursors(query, eventsLeft.get(i)));
+      }
+    }
+    return claims.isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : sinkClient.append(sink, claims.getFirst()).thenApply(_ -> true);
   }
 
   private void startRequest() {

@@ -9,54 +9,93 @@ import io.cedarline.common.sink.BatchResult;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.feed.ConsumerConfig;
-import io.cedarline.feed.SinkClient;
+import io.cedarline.feed.ConsumerConfig.KeyedFeed;
 import io.cedarline.shard.consumer.CursorResolution.Action;
+import io.cedarline.shard.consumer.ResolutionScope.Cause;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor without events in a sink, whose token identifies the consumer that delivers the restored
- * events of {@code formerFeed}. It is stored before the first of them, so that another restore
- * finds it.
+ * A cursor without events in a sink, whose token identifies the consumer that delivers or skips the
+ * restored events of {@code formerFeed}. It is stored before the first of them, so that another
+ * restore finds it. Its position is above 1 once an operator's decision has moved it.
+ *
+ * @param stored the sink's answer for {@link #computeId}
  */
-record RestoreMarker(ConsumerConfig consumer, FeedId formerFeed, SinkClient sinkClient) {
-  /** Completes with false if another restore holds the marker, and no resolution overrides it. */
-  CompletableFuture<Boolean> tryAcquire() {
-    return storeToken(0)
-        .thenCompose(
-            result -> {
-              if (isOwn(result)) {
-                return CompletableFuture.completedFuture(true);
-              }
-              Action action = consumer.findResolutionAction();
-              return action == Action.REPLAY || action == Action.SKIP
-                  ? storeToken(result.cursor().findMaximum().orElseThrow()).thenApply(_ -> true)
-                  : CompletableFuture.completedFuture(false);
-            });
+record RestoreMarker(ConsumerConfig consumer, KeyedFeed formerFeed, BatchResult stored) {
+  private static final long FIRST_DECIDED_POSITION = 2;
+
+  static FeedId computeId(FeedId formerFeed) {
+    return new FeedId(hashUuid(formerFeed.indexUuid()), formerFeed.consumerUuid());
+  }
+
+  boolean isAbsent() {
+    return getPosition() == 0;
+  }
+
+  /** Returns whether another restore may have delivered the events, and no decision covers that. */
+  boolean needsDecision() {
+    return isContested() && findDecision() == null;
+  }
+
+  /** A decision counts only if the events were in doubt. A former consumer's skip stays valid. */
+  boolean skipsEvents() {
+    Action decision = findDecision();
+    return decision == null
+        ? consumer.listFeeds().stream().anyMatch(feed -> hasToken(feed.id().consumerUuid(), true))
+        : decision == Action.SKIP;
+  }
+
+  /** Returns the request that must succeed before a restored event is delivered or skipped. */
+  Optional<AppendRequest> createClaim() {
+    boolean isDecided = findDecision() != null;
+    boolean isNeeded =
+        isDecided ? !hasToken(consumer.uuid(), skipsEvents()) : isAbsent() && !isContested();
+    long to = Math.max(getPosition() + 1, isDecided ? FIRST_DECIDED_POSITION : 0);
+    SinkBatch batch =
+        new SinkBatch(
+            HashRange.ALL,
+            0,
+            getPosition(),
+            to,
+            List.of(),
+            computeToken(consumer.uuid(), skipsEvents()));
+    return isNeeded
+        ? Optional.of(new AppendRequest(computeId(formerFeed.id()), List.of(batch)))
+        : Optional.empty();
   }
 
   /** A former consumer counts as this one, because its cursor shows what it has delivered. */
-  private boolean isOwn(BatchResult result) {
-    return consumer.listFeeds().stream()
-        .map(feed -> RangePositions.of(HashRange.ALL, computeToken(feed.id().consumerUuid())))
-        .anyMatch(token -> token.equals(result.tokens()));
+  private boolean isContested() {
+    return isAbsent()
+        ? formerFeed.mayLackMarker()
+        : consumer.listFeeds().stream().noneMatch(feed -> isHeldBy(feed.id().consumerUuid()));
   }
 
-  private CompletableFuture<BatchResult> storeToken(long position) {
-    FeedId markerId = new FeedId(hashUuid(formerFeed.indexUuid()), formerFeed.consumerUuid());
-    SinkBatch batch =
-        new SinkBatch(
-            HashRange.ALL, 0, position, position + 1, List.of(), computeToken(consumer.uuid()));
-    return sinkClient
-        .append(
-            Objects.requireNonNull(consumer.sink()), new AppendRequest(markerId, List.of(batch)))
-        .thenApply(List::getFirst);
+  private @Nullable Action findDecision() {
+    return isContested() || (isHeldBy(consumer.uuid()) && getPosition() >= FIRST_DECIDED_POSITION)
+        ? consumer.findResolutionAction(Cause.MISSING_CURSOR, HashRange.ALL)
+        : null;
   }
 
-  private static long computeToken(UUID consumerUuid) {
-    return hashUuid(consumerUuid).getLeastSignificantBits() >>> 1;
+  private long getPosition() {
+    return stored.cursor().findMaximum().orElseThrow();
+  }
+
+  private boolean isHeldBy(UUID consumerUuid) {
+    return hasToken(consumerUuid, false) || hasToken(consumerUuid, true);
+  }
+
+  private boolean hasToken(UUID consumerUuid, boolean isSkip) {
+    return RangePositions.of(HashRange.ALL, computeToken(consumerUuid, isSkip))
+        .equals(stored.tokens());
+  }
+
+  private static long computeToken(UUID consumerUuid, boolean isSkip) {
+    UUID hash = hashUuid(consumerUuid);
+    return (isSkip ? hash.getMostSignificantBits() : hash.getLeastSignificantBits()) >>> 1;
   }
 
   private static UUID hashUuid(UUID uuid) {

@@ -3,10 +3,12 @@ package io.cedarline.feed.push;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.sink.AppendRequest;
 import io.cedarline.common.sink.BatchResult;
 import io.cedarline.common.sink.SinkBatch;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.FormerCursors;
+import io.cedarline.feed.RestoredEvents;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.ConsumerPosition;
@@ -17,6 +19,7 @@ import io.cedarline.shard.consumer.FeedState;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -142,15 +145,31 @@ final class ShardDelivery {
     return formerCursors;
   }
 
-  void handleFormerCursors(FormerCursorQuery query) {
+  /** Makes the next batch with events wait for a new {@link FormerCursorQuery}. */
+  void discardFormerCursors() {
+    formerCursors = FormerCursors.EMPTY;
+  }
+
+  CompletableFuture<Boolean> checkRestoredEventsLeft() {
+    return RestoredEvents.existFrom(replica, getDeliveredPosition());
+  }
+
+  /** Returns the requests that the sink must accept first, after which the query is repeated. */
+  List<AppendRequest> handleFormerCursors(FormerCursorQuery query, boolean hasRestoredEventsLeft) {
     try {
-      formerCursors = query.verifyCursors(range, !isStart(getDeliveredPosition()));
+      FormerCursorQuery.Acceptance acceptance =
+          query.verifySink(range, !isStart(getDeliveredPosition()), hasRestoredEventsLeft);
       formerCursorProblem = null;
+      if (acceptance.claims().isEmpty()) {
+        formerCursors = acceptance.cursors();
+        hasCheckedFormerCursors = true;
+      }
+      return acceptance.claims();
     } catch (CedarlineException e) {
       suspend(e.getReason());
       formerCursorProblem = e.getReason();
+      return List.of();
     }
-    hasCheckedFormerCursors = true;
   }
 
   /** A query has no token, because it must not change the stored one. */
@@ -174,8 +193,12 @@ final class ShardDelivery {
     long maxPosition = Math.min(maxSentPosition, getLatestLimit().maxPosition());
     if (position > maxPosition) {
       refuseCursor(
-          "the sink is at sequence number %d, beyond the end of what shard [%s] can have sent, at %d"
-              .formatted(position, replica.getShardId(), maxPosition),
+          new RestoreFence(result).hasFencedPart()
+              ? "a restore of a backup of this consumer has taken over the sink, so further events"
+                  + " could repeat those that it delivers; delete this consumer, or set another"
+                  + " sink"
+              : "the sink is at sequence number %d, beyond the end of what shard [%s] can have sent, at %d"
+                  .formatted(position, replica.getShardId(), maxPosition),
           loop);
       runIfStillLeader(() -> logLimit(maxPosition, loop), loop);
       return;

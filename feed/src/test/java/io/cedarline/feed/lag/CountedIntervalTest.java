@@ -32,10 +32,10 @@ class CountedIntervalTest {
         id, Origin.CLIENT, EventType.DELETE, 0, "L1", 1, 0, null, null, null, recipients, source);
   }
 
+  /** A verified cursor still gets them after a skip. */
   @ParameterizedTest
-  @CsvSource({"REPLAY, 1", "SKIP, 0.5"})
-  void countsRestoredEventsUnlessTheyAreSkipped(
-      CursorResolution.Action action, double expectedDensity) {
+  @CsvSource({"REPLAY", "SKIP"})
+  void countsRestoredEventsAfterAnyDecision(CursorResolution.Action action) {
     ConsumerRegistration registration =
         new ConsumerRegistration(CONSUMER_UUID, "audit", List.of(Origin.CLIENT), ConsumerStart.NOW);
     CursorResolution resolution = new CursorResolution(action, RangePositions.EMPTY);
@@ -56,7 +56,6 @@ class CountedIntervalTest {
             false);
     EventPage page = new EventPage(List.of(createEvent(0, true), createEvent(1, false)), 2);
 
-    assertThat(CountedInterval.createEmpty(0).appendPage(page).getDensity(consumer))
-        .isEqualTo(expectedDensity);
+    assertThat(CountedInterval.createEmpty(0).appendPage(page).getDensity(consumer)).isEqualTo(1);
   }
 }

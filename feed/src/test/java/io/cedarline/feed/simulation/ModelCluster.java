@@ -12,9 +12,11 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.common.simulation.SimulatedRuntime;
 import io.cedarline.common.simulation.SimulatedScheduler;
+import io.cedarline.common.sink.FeedId;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.CommitWaiters;
@@ -27,6 +29,7 @@ import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventId;
+import io.cedarline.shard.event.EventSource;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import java.time.Duration;
@@ -37,6 +40,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Three nodes that run the production feed classes over the model shards of one index. */
@@ -81,6 +85,8 @@ final class ModelCluster {
 
   private Node startNode() {
     SimulatedRuntime runtime = new SimulatedRuntime(scheduler, "node");
+    runtime.setSupportedLevels(
+        new LevelRange(LevelRange.SUPPORTED.newest(), LevelRange.SUPPORTED.newest()));
     EventLoop loop = runtime.createEventLoop("feed");
     FeedPublisher publisher =
         new FeedPublisher(runtime, loop, sink.createClient(runtime), 24 << 20);
@@ -193,6 +199,36 @@ final class ModelCluster {
   }
 
   void commitEvent(String documentId, Origin origin, int paddingBytes) {
+    commitEvent(documentId, origin, paddingBytes, UnaryOperator.identity());
+  }
+
+  /** Logs restored events, which have the sequence numbers from {@code from} on in {@code feed}. */
+  void commitRestoredEvents(FeedId feed, long from, int count) {
+    for (int i = 0; i < count; i++) {
+      List<EventSource.Position> positions = List.of(new EventSource.Position(feed, from + i));
+      commitEvent(
+          "L" + i % 50,
+          Origin.CLIENT,
+          0,
+          event ->
+              new Event(
+                  event.id(),
+                  event.origin(),
+                  event.type(),
+                  event.hash(),
+                  event.documentId(),
+                  1,
+                  event.timestampMillis(),
+                  null,
+                  event.after(),
+                  null,
+                  List.of(),
+                  new EventSource(event.id(), positions)));
+    }
+  }
+
+  private void commitEvent(
+      String documentId, Origin origin, int paddingBytes, UnaryOperator<Event> modifier) {
     long hash = RoutingHash.compute(documentId);
     ModelReplica leader =
         leaders.floorEntry(new ShardId(INDEX_UUID, new HashRange(hash, hash + 1))).getValue();
@@ -200,7 +236,9 @@ final class ModelCluster {
     EventId id = new EventId(leader.shard.id, leader.shard.history.size());
     long millis = leader.node.runtime().getClock().getEpochMillis();
     Event event =
-        new Event(id, origin, EventType.UPDATE, hash, documentId, 1, millis, null, source, null);
+        modifier.apply(
+            new Event(
+                id, origin, EventType.UPDATE, hash, documentId, 1, millis, null, source, null));
     leader.shard.history.add(event);
     committedEvents.add(event);
     leader.applyCommittedEntries();

@@ -84,10 +84,10 @@ class RestoredConsumerTest {
   }
 
   @Test
-  void idleShardRefusesASinkThatHasReceivedOnlyAnotherShard() {
+  void allShardsRefuseASinkThatHasReceivedOnlyOne() {
     setCursor(SECOND_FEED, cluster.getShards().getFirst().range(), 10);
 
-    assertThat(listFailuresByShard(addRestoredConsumer("pricing"))).containsExactly(false, true);
+    assertThat(listFailuresByShard(addRestoredConsumer("pricing"))).containsExactly(true, true);
   }
 
   @Test
@@ -126,17 +126,14 @@ class RestoredConsumerTest {
   /** The backup ends in epoch 1000, and the sink is at 30. */
   @ParameterizedTest
   @CsvSource({
-    "1000, 20, 20, false, false",
-    "2000, 20, 20, true, true",
-    "2000, 10, 10, false, false",
-    "2000, 20, 10, true, false"
+    "1000, 20, 20, false",
+    "2000, 20, 20, true",
+    "2000, 10, 10, true",
+    "2000, 20, 10, true",
+    "2000, 0, 0, false"
   })
-  void sinkOfALaterEpochNeedsAResolutionIfEventsWereRestored(
-      long epochId,
-      long firstEndSequence,
-      long secondEndSequence,
-      boolean isFirstRefused,
-      boolean isSecondRefused) {
+  void sinkOfALaterEpochNeedsAResolutionIfTheBackupFollowsEvents(
+      long epochId, long firstEndSequence, long secondEndSequence, boolean isRefused) {
     List<FeedTimeline> timelines =
         List.of(createTimeline(0, firstEndSequence), createTimeline(1, secondEndSequence));
     KeyedFeed feed =
@@ -150,10 +147,8 @@ class RestoredConsumerTest {
     cluster.updateConsumer(consumer);
     cluster.commitWrites(20);
 
-    assertThat(listFailuresByShard(consumer)).containsExactly(isFirstRefused, isSecondRefused);
-    if (isFirstRefused == isSecondRefused) {
-      assertThat(cluster.sink.getTopic("pricing").getEvents()).hasSize(isFirstRefused ? 0 : 20);
-    }
+    assertThat(listFailuresByShard(consumer)).containsExactly(isRefused, isRefused);
+    assertThat(cluster.sink.getTopic("pricing").getEvents()).hasSize(isRefused ? 0 : 20);
 
     cluster.updateConsumer(
         consumer.withResolution(new CursorResolution(Action.ADOPT, RangePositions.EMPTY)));

@@ -187,7 +187,8 @@ public final class ShardReconciler {
     if (status.generation() == 0) {
       return Optional.of(new ShardCommand.UpdateDefinition(index.definition()));
     }
-    if (status.consumerSetVersion() < index.consumerSetVersion()) {
+    // A shard with consumers cannot begin an import, so a restore logs them itself.
+    if (status.consumerSetVersion() < index.consumerSetVersion() && !index.restoring()) {
       return Optional.of(
           new ShardCommand.SetConsumers(
               index.consumerSetVersion(),

@@ -11,6 +11,7 @@ import io.cedarline.cluster.feed.ConsumerStatus;
 import io.cedarline.cluster.feed.FeedService;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.RawJsonWriter;
 import io.cedarline.common.runtime.RequestAge;
@@ -18,17 +19,20 @@ import io.cedarline.common.security.Role;
 import io.cedarline.feed.SinkConfig;
 import io.cedarline.feed.pull.PullResult;
 import io.cedarline.http.Method;
+import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.server.security.CredentialParser;
 import io.cedarline.shard.consumer.CursorResolution.Action;
+import io.cedarline.shard.consumer.ResolutionScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves consumer administration, pull reads and commits. Thread-safe. */
 public final class FeedRoutes {
@@ -64,7 +68,9 @@ public final class FeedRoutes {
     router.add(declareUpdate(POST, "/_pause").handledBy(request -> setPaused(request, true)));
     router.add(declareUpdate(POST, "/_resume").handledBy(request -> setPaused(request, false)));
     router.add(
-        declareUpdate(POST, "/_resolve").withParameters("action").handledBy(this::resolveCursors));
+        declareUpdate(POST, "/_resolve")
+            .withParameters("action", "cause", "range")
+            .handledBy(this::resolveCursors));
     router.add(
         Route.of(Role.FEED, POST)
             .at(CONSUMER_PATH + "/_commit")
@@ -159,7 +165,30 @@ public final class FeedRoutes {
         feed.resolveCursors(
             getName(request),
             Action.valueOf(action.toUpperCase(Locale.ROOT)),
+            parseScope(request.getParameters()),
             getTimeout(request)));
+  }
+
+  private static @Nullable ResolutionScope parseScope(QueryParameters parameters) {
+    String range = parameters.findString("range");
+    if (!parameters.contains("cause")) {
+      if (range != null) {
+        throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, "parameter [range] needs [cause]");
+      }
+      return null;
+    }
+    String cause = parameters.getChoice("cause", "unverified_cursor", "missing_cursor");
+    try {
+      return new ResolutionScope(
+          ResolutionScope.Cause.valueOf(cause.toUpperCase(Locale.ROOT)),
+          range == null ? HashRange.ALL : HashRange.parse(range));
+    } catch (IllegalArgumentException e) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "parameter [range] is [%s], but must be a first and last hash, such as [00000000-7fffffff]"
+              .formatted(range),
+          e);
+    }
   }
 
   private CompletableFuture<RestResponse> commitCursor(RestRequest request) {

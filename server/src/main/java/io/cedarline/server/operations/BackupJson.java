@@ -135,8 +135,11 @@ final class BackupJson {
       }
       ArrayNode feeds = body.put("missed_alias", consumer.missedAlias()).putArray("former_feeds");
       for (ConsumerConfig.KeyedFeed feed : consumer.listFeeds()) {
-        feeds
-            .addObject()
+        ObjectNode renderedFeed = feeds.addObject();
+        if (feed.mayLackMarker()) {
+          renderedFeed.put("may_lack_marker", true);
+        }
+        renderedFeed
             .put("index_uuid", feed.id().indexUuid().toString())
             .put("consumer_uuid", feed.id().consumerUuid().toString())
             .put("cursor_key", feed.cursorKey().toString())
@@ -285,8 +288,9 @@ final class BackupJson {
     List<FeedTimeline> timelines =
         options.getStrings("timelines").stream().map(FeedTimeline::decode).toList();
     UUID cursorKey = parseUuid(options.requireString("cursor_key"));
+    boolean mayLackMarker = options.getBoolean("may_lack_marker", false);
     options.rejectUnreadKeys();
-    return new ConsumerConfig.KeyedFeed(id, cursorKey, backlogStart, timelines);
+    return new ConsumerConfig.KeyedFeed(id, cursorKey, backlogStart, timelines, mayLackMarker);
   }
 
   private static long readPosition(JsonOptions options, String key) {
