@@ -35,3 +35,13 @@ The key need not be stored beside the data: a secured node has a security direct
 | AES key wrap with padding | Chosen: authenticated, deterministic, and in the JDK. It reveals only that two sinks have equal credentials. |
 
 Stored credentials are not rewritten, because the old log entries would keep them; they must be replaced. Tests: `SinkCipherTest`, `SinkAuthorityIT`.
+
+## After 0.4.0: stored credentials are encrypted
+
+From level 4, a node with the key replaces each plain credential in the cluster state, with a command that changes nothing if the sink has changed meanwhile.
+That removes it from `cluster-state` on every node, and from every later metadata replica. A node without that key then cannot deliver, and says so.
+`SinkAuthorityIT.encryptsTheCredentialsThatWereStoredAsPlainText` shows it.
+
+The metadata replicas still have the plain text in old log entries, and in their snapshot for up to 128 more entries. Erasing the entries is possible, but was not built. It needs a
+logged record that seals the group's segment, because recovery must assign the same segments, an overwrite of the write-ahead log's dead frames, and a durable
+note that repeats both after a crash. Even then, freed blocks and earlier volume snapshots would have the credential, so only its replacement at the sink ends the exposure.

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 public record SinkCipher(@Nullable SecretKey key) {
   private static final String SCHEME = "Encrypted ";
 
+  public static boolean hasPlainCredentials(SinkConfig sink) {
+    return sink.authorization() != null && !sink.authorization().startsWith(SCHEME);
+  }
+
   public SinkConfig encryptCredentials(SinkConfig sink) {
     if (sink.authorization() == null) {
       return sink;

@@ -16,6 +16,7 @@ import io.cedarline.launcher.TemporaryRuntimeDirectory;
 import io.cedarline.launcher.security.SecretFiles;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,14 +37,8 @@ class SinkAuthorityIT {
 
   @Test
   void deliversOnlyWithTheSinkAuthority() throws Exception {
-    Path secrets = directory.resolve("secrets");
-    CommandProcess.Result certificates =
-        CommandProcess.runToExit(
-            directory, List.of("certificates", "--output=" + secrets, "--node=n0=127.0.0.1"));
-    assertThat(certificates.exitCode()).as(certificates.output()).isZero();
-    String consumer =
-        "{\"index\":\"listings\",\"sink\":{\"type\":\"queue\",\"url\":\"%s\",\"topic\":\"audit\",\"api_key\":\"%s\"}}"
-            .formatted(sinkCluster.getQueue().getUrl(), sinkCluster.getAccess().queueApiKey());
+    Path secrets = createSecrets();
+    String consumer = formatConsumer("audit");
     try (PortBlock ports = PortBlock.reserve()) {
       int port = ports.getBasePort();
       ApiClient client = connect(port, secrets);
@@ -77,14 +72,61 @@ class SinkAuthorityIT {
     }
   }
 
-  private CommandProcess startNode(int port, Path secrets, List<String> options)
+  @Test
+  void encryptsTheCredentialsThatWereStoredAsPlainText() throws Exception {
+    Path secrets = createSecrets();
+    Path stateFile = directory.resolve("data/metadata/cluster-state");
+    String apiKey = sinkCluster.getAccess().queueApiKey();
+    List<String> trustOption =
+        List.of("--sink-ca-certificate=" + sinkCluster.getSecrets().getAuthorityFile());
+    try (PortBlock ports = PortBlock.reserve()) {
+      int port = ports.getBasePort();
+      try (CommandProcess _ = startNode(port, null, List.of())) {
+        ApiClient client =
+            new ApiClient(
+                List.of(URI.create("http://127.0.0.1:" + port)), ConnectionSettings.DEFAULT);
+        send(client, "POST", "/_cluster/bootstrap", "{}");
+        send(client, "PUT", "/listings", null);
+        send(client, "PUT", "/_feed/plain", formatConsumer("plain"));
+      }
+      assertThat(stateFile).content(ISO_8859_1).contains(apiKey);
+
+      try (CommandProcess _ = startNode(port, secrets, trustOption)) {
+        Polling.waitUntil(
+            "the key is encrypted",
+            () -> !Files.readString(stateFile, ISO_8859_1).contains(apiKey));
+        ApiClient client = connect(port, secrets);
+        send(client, "PUT", "/_feed/plain", formatConsumer("plain"));
+        send(client, "PUT", "/listings/_doc/L1", "{}");
+        assertThat(FeedReader.ofTopic(sinkCluster, "plain").awaitEvents(1)).hasSize(1);
+      }
+    }
+  }
+
+  private Path createSecrets() throws Exception {
+    Path secrets = directory.resolve("secrets");
+    CommandProcess.Result certificates =
+        CommandProcess.runToExit(
+            directory, List.of("certificates", "--output=" + secrets, "--node=n0=127.0.0.1"));
+    assertThat(certificates.exitCode()).as(certificates.output()).isZero();
+    return secrets;
+  }
+
+  private static String formatConsumer(String topic) {
+    return "{\"index\":\"listings\",\"sink\":{\"type\":\"queue\",\"url\":\"%s\",\"topic\":\"%s\",\"api_key\":\"%s\"}}"
+        .formatted(sinkCluster.getQueue().getUrl(), topic, sinkCluster.getAccess().queueApiKey());
+  }
+
+  private CommandProcess startNode(int port, @Nullable Path secrets, List<String> options)
       throws IOException {
     List<String> arguments = new ArrayList<>(List.of("node", "start"));
     arguments.add("--data=" + directory.resolve("data"));
     arguments.add("--runtime-directory=" + TemporaryRuntimeDirectory.createPath());
     arguments.add("--port=" + port);
     arguments.add("--transport-port=" + (port + 1));
-    arguments.add("--security=" + secrets.resolve("nodes/n0"));
+    if (secrets != null) {
+      arguments.add("--security=" + secrets.resolve("nodes/n0"));
+    }
     arguments.addAll(options);
     return CommandProcess.start(directory, arguments);
   }

@@ -171,7 +171,27 @@ public final class ConsumerCommands {
     }
   }
 
+  /**
+   * Changes nothing unless the consumer has the sink {@code expected}. It needs feature level 4.
+   */
+  public record ReplaceConsumerSink(String name, SinkConfig expected, SinkConfig sink)
+      implements MetadataCommand {
+    @Override
+    public List<CommandTarget> listTargets(ClusterState state) {
+      return List.of(CommandTarget.ofWrite(CommandTarget.Type.CONSUMER, name));
+    }
+
+    @Override
+    public ClusterState apply(ClusterState state, long epochMillis) {
+      ConsumerConfig consumer = state.consumers().get(name);
+      return consumer != null && expected.equals(consumer.sink())
+          ? state.toBuilder().putConsumer(consumer.withSink(sink)).build()
+          : state;
+    }
+  }
+
   static void registerAll(MetadataClient metadata) {
+    metadata.registerCommand(ReplaceConsumerSink.class);
     metadata.registerCommand(CreateConsumer.class);
     metadata.registerCommand(DeleteConsumer.class);
     metadata.registerCommand(SetConsumerPaused.class);

@@ -131,13 +131,14 @@ public final class FeedRoutes {
 
   private CompletableFuture<RestResponse> createConsumer(RestRequest request) {
     ConsumerSpec spec =
-        encryption.encryptConsumer(
-            FeedRequestParser.parseConsumer(
-                getName(request), CredentialParser.parseConfidentialBody(request)));
+        FeedRequestParser.parseConsumer(
+            getName(request), CredentialParser.parseConfidentialBody(request));
     Duration timeout = getTimeout(request);
+    CompletableFuture<ConsumerSpec> encrypted = encryption.encryptConsumer(spec);
     Supplier<CompletableFuture<Boolean>> creation =
-        RequestAge.bindCurrent(() -> feed.createConsumer(spec, timeout));
-    return renderAcknowledgement(backups.checkNewConsumer(spec).thenCompose(_ -> creation.get()));
+        RequestAge.bindCurrent(() -> feed.createConsumer(encrypted.resultNow(), timeout));
+    return renderAcknowledgement(
+        encrypted.thenCompose(backups::checkNewConsumer).thenCompose(_ -> creation.get()));
   }
 
   private CompletableFuture<RestResponse> deleteConsumer(RestRequest request) {
@@ -150,8 +151,12 @@ public final class FeedRoutes {
 
   private CompletableFuture<RestResponse> setSink(RestRequest request) {
     SinkConfig sink = FeedRequestParser.parseSink(CredentialParser.parseConfidentialBody(request));
-    return renderAcknowledgement(
-        feed.setSink(getName(request), encryption.encryptSink(sink), getTimeout(request)));
+    Duration timeout = getTimeout(request);
+    CompletableFuture<SinkConfig> encrypted = encryption.encryptSink(sink);
+    Supplier<CompletableFuture<Boolean>> change =
+        RequestAge.bindCurrent(
+            () -> feed.setSink(getName(request), encrypted.resultNow(), timeout));
+    return renderAcknowledgement(encrypted.thenCompose(_ -> change.get()));
   }
 
   private CompletableFuture<RestResponse> resolveCursors(RestRequest request) {

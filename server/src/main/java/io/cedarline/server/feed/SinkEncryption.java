@@ -1,36 +1,95 @@
 package io.cedarline.server.feed;
 
+import io.cedarline.cluster.feed.ConsumerCommands.ReplaceConsumerSink;
 import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.SinkCipher;
 import io.cedarline.feed.SinkConfig;
-import io.cedarline.http.ServerSecurity;
 import io.cedarline.metadata.group.MetadataClient;
+import io.cedarline.metadata.state.ClusterState;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Converts a sink from a request to its stored form. Thread-safe. */
-public record SinkEncryption(MetadataClient metadata, @Nullable ServerSecurity security) {
-  SinkConfig encryptSink(SinkConfig sink) {
-    return security == null || metadata.getState().featureLevel() < FeatureLevel.THIRD
-        ? sink
-        : new SinkCipher(security.sinkKey()).encryptCredentials(sink);
+/** Converts sinks to their stored form. Thread-safe. */
+public final class SinkEncryption {
+  private static final Logger logger = LoggerFactory.getLogger(SinkEncryption.class);
+
+  private final MetadataClient metadata;
+  private final @Nullable SinkCipher cipher;
+
+  /** The names of the consumers whose stored credentials are being encrypted. */
+  private final Set<String> pendingNames = ConcurrentHashMap.newKeySet();
+
+  /** {@code cipher} is null on a node without security. */
+  public SinkEncryption(MetadataClient metadata, @Nullable SinkCipher cipher) {
+    this.metadata = metadata;
+    this.cipher = cipher;
+  }
+
+  /** A node that has missed a raise of the feature level must not store plain text. */
+  CompletableFuture<SinkConfig> encryptSink(SinkConfig sink) {
+    if (cipher == null || sink.authorization() == null) {
+      return CompletableFuture.completedFuture(sink);
+    }
+    CompletableFuture<ClusterState> state =
+        metadata.getState().featureLevel() < FeatureLevel.THIRD
+            ? metadata.readLatestState(MetadataClient.RESOLVE_TIMEOUT)
+            : CompletableFuture.completedFuture(metadata.getState());
+    return state.thenApply(
+        latest ->
+            latest.featureLevel() < FeatureLevel.THIRD ? sink : cipher.encryptCredentials(sink));
   }
 
   /** A repeated creation must equal its consumer, whose sink may predate the encryption. */
-  ConsumerSpec encryptConsumer(ConsumerSpec spec) {
+  CompletableFuture<ConsumerSpec> encryptConsumer(ConsumerSpec spec) {
     SinkConfig sink = spec.sink();
     ConsumerConfig stored = metadata.getState().consumers().get(spec.name());
     if (sink == null || (stored != null && sink.equals(stored.sink()))) {
-      return spec;
+      return CompletableFuture.completedFuture(spec);
     }
-    return new ConsumerSpec(
-        spec.name(),
-        spec.index(),
-        spec.origins(),
-        spec.start(),
-        spec.includeBefore(),
-        encryptSink(sink),
-        spec.sourceFilter());
+    return encryptSink(sink)
+        .thenApply(
+            encrypted ->
+                new ConsumerSpec(
+                    spec.name(),
+                    spec.index(),
+                    spec.origins(),
+                    spec.start(),
+                    spec.includeBefore(),
+                    encrypted,
+                    spec.sourceFilter()));
+  }
+
+  /** Encrypts the plain credentials in {@code state}. The next state repeats a failed attempt. */
+  public void encryptStoredSinks(ClusterState state) {
+    if (cipher == null || cipher.key() == null || state.featureLevel() < FeatureLevel.FOURTH) {
+      return;
+    }
+    for (ConsumerConfig consumer : state.consumers().values()) {
+      SinkConfig sink = consumer.sink();
+      if (sink != null
+          && SinkCipher.hasPlainCredentials(sink)
+          && pendingNames.add(consumer.name())) {
+        metadata
+            .submit(
+                new ReplaceConsumerSink(consumer.name(), sink, cipher.encryptCredentials(sink)),
+                MetadataClient.DEFAULT_TIMEOUT)
+            .whenComplete(
+                (_, failure) -> {
+                  pendingNames.remove(consumer.name());
+                  if (failure != null) {
+                    logger.warn(
+                        "cannot encrypt the sink credentials of consumer [{}] yet: {}",
+                        consumer.name(),
+                        failure.toString());
+                  }
+                });
+      }
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.cedarline.server.node;
 
 import io.cedarline.cluster.ClusterNode;
 import io.cedarline.common.runtime.Clock;
+import io.cedarline.feed.SinkCipher;
 import io.cedarline.http.Router;
 import io.cedarline.server.console.ConsoleRoutes;
 import io.cedarline.server.document.BulkRoutes;
@@ -71,11 +72,12 @@ final class Routes {
     new SearchRoutes(node.getSearch(), clock).register(router);
     new TermStatisticsRoutes(node.getMetadata(), node.getSearch()).register(router);
     new PointInTimeRoutes(node.getSearch().getPointsInTime()).register(router);
-    new FeedRoutes(
-            node.getFeed(),
-            node.getBackups(),
-            new SinkEncryption(node.getMetadata(), config.security()))
-        .register(router);
+    SinkEncryption sinkEncryption =
+        new SinkEncryption(
+            node.getMetadata(),
+            config.security() == null ? null : new SinkCipher(config.security().sinkKey()));
+    node.getMetadata().addListener(sinkEncryption::encryptStoredSinks);
+    new FeedRoutes(node.getFeed(), node.getBackups(), sinkEncryption).register(router);
     new AliasRoutes(node.getIndices(), metadataReader).register(router);
     new TaskRoutes(node.getTasks()).register(router);
     new ByQueryRoutes(node.getByQuery(), node.getTasks(), node.getInfo()).register(router);
