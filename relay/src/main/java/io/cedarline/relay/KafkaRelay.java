@@ -66,6 +66,9 @@ public final class KafkaRelay {
   /** Whether this relay has created the event topic, and has not claimed the cursor since. */
   private boolean isTopicNew;
 
+  /** The topic's at the first session, or 0. Only for that count is the option a consent. */
+  private int initialPartitionCount;
+
   /** The consumers from before a restore whose cursors the cluster still accepts. */
   private List<String> formerConsumerUuids = List.of();
 
@@ -269,9 +272,13 @@ public final class KafkaRelay {
    */
   private int selectPartitionCount(Topics topics, int storedCount) throws InterruptedException {
     int currentCount = topics.listPartitions(config.topic()).size();
+    if (initialPartitionCount == 0) {
+      initialPartitionCount = currentCount;
+    }
     if (storedCount == 0
         || storedCount >= currentCount
-        || Objects.equals(config.partitionCount(), currentCount)) {
+        || (Objects.equals(config.partitionCount(), currentCount)
+            && currentCount == initialPartitionCount)) {
       return currentCount;
     }
     LOGGER.warn(

@@ -20,6 +20,8 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RoundRobinPartitioner;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
@@ -107,6 +109,30 @@ class KafkaRelayIT {
             .hasSize(partitionCount);
         relay.close();
       }
+    }
+  }
+
+  @Test
+  void laterSessionUsesNoPartitionThatWasAddedWhileTheRelayRan() throws Exception {
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "grown");
+        Producer<String, String> producer = broker.createProducer("cedarline-relay/grown/grown")) {
+      fixture.createTopics(1, 1);
+      CommandProcess relay = awaitSession(fixture.startRelay("--partitions=2"), 1);
+      broker.getAdmin().createPartitions(Map.of("grown", NewPartitions.increaseTo(2))).all().get();
+      // This ends the relay's session like an expired transaction.
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("grown", 1, "key", "value")).get();
+      producer.abortTransaction();
+      for (int i = 0; i < 10; i++) {
+        fixture.getClient().write(Write.index("grown", "L" + i, "{}"));
+      }
+
+      awaitSession(relay, 2);
+      assertThat(fixture.awaitRecords())
+          .hasSize(10)
+          .extracting(ConsumerRecord::partition)
+          .containsOnly(0);
     }
   }
 
