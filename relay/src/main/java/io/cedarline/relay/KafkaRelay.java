@@ -27,6 +27,7 @@ import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,6 +194,12 @@ public final class KafkaRelay {
       if (streamCauses(e).anyMatch(RecordTooLargeException.class::isInstance)) {
         checkMessageLimit(topics, maxMessageBytes);
       }
+      if (isTimeoutRefusal(e) && !limits.tryLowerTimeout()) {
+        throw new RelayException(
+            "Kafka refused the transaction timeout of %d ms; raise the brokers' [transaction.max.timeout.ms], or set a lower [transaction.timeout.ms] in --kafka-config"
+                .formatted(limits.getTimeout().toMillis()),
+            e);
+      }
       throw e;
     } finally {
       cursors.closeProducer();
@@ -220,7 +227,7 @@ public final class KafkaRelay {
     CursorRecord cursor = findStartCursor(recovery, state.cursor(), consumerUuid);
     int partitionCount = selectPartitionCount(topics, state.partitionCount());
     PageWriter writer =
-        new PageWriter(producer, cursors, topicId, partitionCount, state.cursorOffset());
+        new PageWriter(producer, cursors, topics, topicId, partitionCount, state.cursorOffset());
     runStartTransaction(() -> recovery.abortOpenTransactions(writer, cursor, state));
 
     FeedConsumer retryingConsumer =
@@ -314,6 +321,11 @@ public final class KafkaRelay {
             + ", so events may be missing or repeated. To start at the consumer's committed"
             + " position anyway, pass --accept-consumer "
             + consumerUuid);
+  }
+
+  /** The producer reports this error only in the message of a plain {@link KafkaException}. */
+  private static boolean isTimeoutRefusal(KafkaException failure) {
+    return describeFailure(failure).contains(Errors.INVALID_TRANSACTION_TIMEOUT.message());
   }
 
   private static boolean isFencing(KafkaException failure) {

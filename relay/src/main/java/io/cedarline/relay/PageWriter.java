@@ -3,6 +3,7 @@ package io.cedarline.relay;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class PageWriter {
   private final SessionProducer producer;
   private final CursorLog cursors;
+  private final Topics topics;
   private final String topicId;
   private final int partitionCount;
   private long cursorOffset;
@@ -21,11 +23,13 @@ final class PageWriter {
   PageWriter(
       SessionProducer producer,
       CursorLog cursors,
+      Topics topics,
       String topicId,
       int partitionCount,
       long cursorOffset) {
     this.producer = producer;
     this.cursors = cursors;
+    this.topics = topics;
     this.topicId = topicId;
     this.partitionCount = partitionCount;
     this.cursorOffset = cursorOffset;
@@ -38,7 +42,12 @@ final class PageWriter {
       @Nullable PageReference page)
       throws InterruptedException {
     beginTransaction(cursor);
-    commitTransaction(cursor, EventOffsets.of(topicId, producer.writeRecords(events), page));
+    EventOffsets offsets = EventOffsets.of(topicId, producer.writeRecords(events), page);
+    // A producer follows the name to a new topic, whose offsets must not be stored under this id.
+    if (!events.isEmpty() && !topics.fetchTopicId().equals(topicId)) {
+      throw new KafkaException("the topic with id [" + topicId + "] was deleted and created again");
+    }
+    commitTransaction(cursor, offsets);
   }
 
   /** Commits {@code offsets} without writing to the event topic. */

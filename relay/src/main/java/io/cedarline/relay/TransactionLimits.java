@@ -27,13 +27,15 @@ final class TransactionLimits {
   /** Higher than the growth factor, because a quota also charges for the aborted records. */
   private static final int FAILURE_DIVISOR = 8;
 
-  private final Duration maxTimeout;
+  private final Duration initialTimeout;
+  private Duration maxTimeout;
   private Duration timeout;
   private int maxEventCount = INITIAL_EVENT_COUNT;
 
   /** A {@code configuredTimeout} is never raised. */
   TransactionLimits(Optional<Duration> configuredTimeout) {
-    timeout = configuredTimeout.orElse(DEFAULT_TIMEOUT);
+    initialTimeout = configuredTimeout.orElse(DEFAULT_TIMEOUT);
+    timeout = initialTimeout;
     maxTimeout = configuredTimeout.orElse(MAX_TIMEOUT);
   }
 
@@ -44,6 +46,16 @@ final class TransactionLimits {
   /** Returns the transaction timeout of the next session. */
   synchronized Duration getTimeout() {
     return timeout;
+  }
+
+  /** Halves a timeout that a broker has refused, for good. Returns false if it was never raised. */
+  synchronized boolean tryLowerTimeout() {
+    if (timeout.equals(initialTimeout)) {
+      return false;
+    }
+    maxTimeout = Collections.max(List.of(timeout.dividedBy(2), initialTimeout));
+    timeout = maxTimeout;
+    return true;
   }
 
   synchronized void recordCommit(int eventCount, Duration duration) {

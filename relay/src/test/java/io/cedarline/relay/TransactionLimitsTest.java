@@ -26,6 +26,18 @@ class TransactionLimitsTest {
   }
 
   @Test
+  void refusedTimeoutIsNotRequestedAgain() {
+    limits.recordFailure(1, Duration.ofMinutes(1));
+    assertThat(limits.getTimeout()).hasSeconds(40);
+
+    assertThat(limits.tryLowerTimeout()).isTrue();
+    limits.recordFailure(1, Duration.ofMinutes(1));
+
+    assertThat(limits.getTimeout()).hasSeconds(20);
+    assertThat(limits.tryLowerTimeout()).isFalse();
+  }
+
+  @Test
   void pageSizeFollowsTheThroughput() {
     assertThat(countTimeouts(50, Duration.ofMillis(16))).isZero();
     assertThat(countTimeouts(15, Duration.ofNanos(10_000))).isZero();

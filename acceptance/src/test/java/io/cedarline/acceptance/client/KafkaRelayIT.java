@@ -189,6 +189,20 @@ class KafkaRelayIT {
   }
 
   @Test
+  void beginsANewSessionInARecreatedTopic() throws Exception {
+    createTopic("replaced", Map.of());
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "replaced")) {
+      CommandProcess relay = awaitSession(fixture.startRelay(), 1);
+      broker.getAdmin().deleteTopics(List.of("replaced")).all().get();
+      createTopic("replaced", Map.of());
+      EditLoad.Edit edit = fixture.writeEdit(1);
+
+      awaitSession(relay, 2);
+      fixture.checkTopic(List.of(edit));
+    }
+  }
+
+  @Test
   void followsChangesOfTheMessageLimit() throws Exception {
     createTopic("limit", Map.of("max.message.bytes", "20000"));
     try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "limit")) {
