@@ -106,6 +106,26 @@ class ClockErrorTest {
   }
 
   @Test
+  void clockThatDriftsInSmallStepsIsOverruled() {
+    cluster = SimulatedCluster.start(1, 3);
+    createIndex("'number_of_shards': 3");
+    var topic = fixture.createConsumer("audit", Origin.CLIENT);
+    cluster.runFor(Duration.ofSeconds(30));
+    SimulatedNode driftingNode = cluster.getNodes().getLast();
+    assertThat(fixture.getShards()).map(cluster::awaitLeader).contains(driftingNode);
+    for (int i = 0; i < 15; i++) {
+      driftingNode.getRuntime().shiftWallClock(Duration.ofSeconds(-8));
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    long startMillis = getEpochMillis();
+    fixture.saveDocuments("d", 20, "{}");
+
+    assertThat(fixture.readField(topic, "timestamp"))
+        .hasSize(20)
+        .allSatisfy(time -> assertThat(Long.parseLong(time)).isGreaterThan(startMillis - 100));
+  }
+
+  @Test
   void stepOfAllClocksDatesTheNextWrite() {
     cluster = SimulatedCluster.start(1, 3);
     createIndex("");

@@ -88,6 +88,17 @@ class CommonClockStepTest {
   }
 
   @Test
+  void stepThatReachesTheLastNodeMinutesLaterDelaysItsExpiryToo() {
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    for (SimulatedNode node : cluster.getNodes()) {
+      stepClocks(List.of(node), STEP);
+      cluster.runFor(Duration.ofSeconds(90));
+    }
+
+    assertThat(countDocumentsLater("tomorrow")).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
   void correctedStepNeedsNoConfirmation() {
     saveDocuments("tomorrow", Duration.ofDays(1));
     stepClocks(cluster.getNodes(), STEP);

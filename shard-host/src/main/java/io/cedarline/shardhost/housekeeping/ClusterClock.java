@@ -35,6 +35,9 @@ public final class ClusterClock implements Clock {
   private static final int MAX_SAMPLE_COUNT = 5;
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
+  /** A drift moves the monotonic clock too, so only another comparison shows it. */
+  private static final Duration COMPARISON_INTERVAL = Duration.ofMinutes(1);
+
   /** {@code correctedOrigin} is null while the wall clock counts. */
   private record Origins(long wallOrigin, @Nullable Long correctedOrigin) {
     long getEffectiveOrigin() {
@@ -52,6 +55,10 @@ public final class ClusterClock implements Clock {
   private @Nullable Comparison comparison;
   private boolean isConfirmed;
   private boolean isOverruled;
+
+  // The monotonic time and the wall clock's origin at the start of the last comparison.
+  private long comparedMillis;
+  private long comparedOrigin;
 
   /** {@code clusterNodes} yields the nodes whose clocks count, the live ones first. */
   public ClusterClock(
@@ -137,7 +144,10 @@ public final class ClusterClock implements Clock {
     Origins former = origins;
     long wallOrigin = readWallOrigin();
     boolean hasStepped = !isWithinTolerance(wallOrigin, former.wallOrigin);
-    isConfirmed &= !hasStepped;
+    isConfirmed &=
+        !hasStepped
+            && isWithinTolerance(wallOrigin, comparedOrigin)
+            && getMonotonicMillis() - comparedMillis < COMPARISON_INTERVAL.toMillis();
     if (hasStepped) {
       hasEverStepped = true;
     }
@@ -145,6 +155,8 @@ public final class ClusterClock implements Clock {
       origins = new Origins(wallOrigin, former.correctedOrigin);
       return null;
     }
+    comparedMillis = getMonotonicMillis();
+    comparedOrigin = wallOrigin;
     List<NodeId> peers = selectPeers();
     comparison = peers.isEmpty() ? null : new Comparison(peers);
     if (comparison != null && hasStepped) {

@@ -47,6 +47,9 @@ public final class ConfirmedClock {
 
   private Reading reading;
 
+  /** Whether {@link #reading} follows the first comparison with other nodes. */
+  private boolean wasCompared;
+
   /** Limits the confirmed origin once this is the only node. */
   private long soleOrigin;
 
@@ -102,10 +105,13 @@ public final class ConfirmedClock {
 
   /** Reads the clock within the lock, because a stale origin would look like a backward step. */
   synchronized Reading readClock() {
+    boolean isStarting = !wasCompared;
+    wasCompared = clock.findMaxUndisputedOrigin().isPresent();
     long origin = readOrigin();
     int nodeCount = clock.listNodes().size();
-    // Without a step of its own clock, the node has only adopted the time of the majority.
-    boolean acceptsChange = nodeCount == 0 || (!reading.hasJump() && !clock.hasEverStepped());
+    // A clock that was slow at the start is overruled by the first comparison, which is no jump.
+    boolean acceptsChange =
+        nodeCount == 0 || (isStarting && !reading.hasJump() && !clock.hasEverStepped());
     long confirmedOrigin = acceptsChange ? origin : reading.confirmedOrigin;
     if (nodeCount == 1) {
       confirmedOrigin = Math.min(confirmedOrigin, soleOrigin);
