@@ -35,3 +35,6 @@
 | `RestoreIT.aliasSwitchDuringABackupIsNotRecordedInPart` | Shares its proxy with other tests, and switches once instead of twice. | The moment and the assertions are the same. |
 | `manual_abort_and_expiry_lose_events.py` | If the relay exits and asks, it starts another with the advised `--replay-page`. | It still requires every event once, and the control allows no exit. |
 | `BackupIT.anUnfinishedRestoreRefusesClientsAndIsReplaced` | Expects the consumer of the unfinished index to remain. | Its deletion was operations-61. |
+| `UpdateScriptTest`, `a -= 0.5` | Expects 19.5 for 20, instead of 19. | The former value was the bug suspects-12. |
+| `WriteOrderTest`, two aliases | No longer allows a 503, and has one more order. | It is stricter. |
+| `ShardCluster` | Gives a shard the cluster clock's time, instead of a `ConfirmedClock`, and no cluster definitions. | Its tests change no clock; `ClockErrorTest` and `ExpirySafetyTest` use the real parts. |

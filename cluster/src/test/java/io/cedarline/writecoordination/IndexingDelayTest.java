@@ -3,6 +3,7 @@ package io.cedarline.writecoordination;
 import static io.cedarline.cluster.simulation.TestDocuments.createIndexItem;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
@@ -13,12 +14,16 @@ import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shardhost.write.WriteQueue;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Indexing is so slow that a leader cannot admit the next bulk within one attempt. */
 class IndexingDelayTest {
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+  private ClusterNode coordinator = cluster.getProcess(0);
 
   IndexingDelayTest() {
     cluster.createIndex("items", 1);
@@ -26,23 +31,26 @@ class IndexingDelayTest {
     cluster.runFor(Duration.ofSeconds(3));
   }
 
-  private List<WriteResult> writeDocuments(String prefix, Duration timeout) {
+  private static List<WriteItem> createLargeItems(String prefix, int count) {
     String source = "{" + " ".repeat(100_000) + "}";
-    List<WriteItem> items =
-        IntStream.range(0, 4)
-            .mapToObj(i -> createIndexItem("items", prefix + i, source, null))
-            .toList();
-    return cluster.await(
-        cluster
-            .getProcess(0)
-            .getDocuments()
-            .writeBulk(
-                items,
-                null,
-                RefreshPolicy.NONE,
-                timeout,
-                TestDocuments.NO_CREDENTIAL_CHECK,
-                _ -> {}));
+    return IntStream.range(0, count)
+        .mapToObj(i -> createIndexItem("items", prefix + i, source, null))
+        .toList();
+  }
+
+  private List<WriteResult> writeDocuments(String prefix, Duration timeout) {
+    return writeItems(createLargeItems(prefix, 4), timeout);
+  }
+
+  private List<WriteResult> writeItems(List<WriteItem> items, Duration timeout) {
+    return cluster.await(startWrite(items, timeout));
+  }
+
+  private CompletableFuture<List<WriteResult>> startWrite(List<WriteItem> items, Duration timeout) {
+    return coordinator
+        .getDocuments()
+        .writeBulk(
+            items, null, RefreshPolicy.NONE, timeout, TestDocuments.NO_CREDENTIAL_CHECK, _ -> {});
   }
 
   private List<WriteResult> writeWithSlowIndexing(Duration timeout) {
@@ -60,6 +68,77 @@ class IndexingDelayTest {
     assertThat(writeWithSlowIndexing(Duration.ofSeconds(30)))
         .allMatch(
             result -> result.outcome() instanceof WriteOutcome.Saved saved && saved.version() == 1);
+  }
+
+  /** Writes 40 documents that need an analysis, of which an entry holds two. */
+  private List<WriteResult> writeWithSlowAnalysis(Duration analysisDuration) {
+    cluster.createIndex(
+        "texts",
+        "{\"mappings\": {\"properties\": {\"text\": {\"type\": \"text\", \"analyzer\":"
+            + " \"keyword\"}}}}");
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getRuntime().setServiceTime(WorkerPool.ANALYSIS, analysisDuration);
+      node.getRuntime().setServiceTime(WorkerPool.INDEXING, Duration.ofSeconds(3));
+    }
+    String source = "{\"text\": \"" + "x".repeat(30_000) + "\"" + " ".repeat(270_000) + "}";
+    return writeItems(
+        IntStream.range(0, 40)
+            .mapToObj(i -> createIndexItem("texts", "d" + i, source, null))
+            .toList(),
+        Duration.ofSeconds(10));
+  }
+
+  private void assertExactlyTheReportedItemsAreSaved(List<WriteResult> results) {
+    assertThat(results)
+        .allSatisfy(
+            result -> {
+              var read =
+                  cluster.await(
+                      TestDocuments.getDocument(
+                          cluster.getProcess(0), result.indexName(), result.documentId()));
+              assertThat(read.document() != null)
+                  .as("%s", result)
+                  .isEqualTo(TestDocuments.getStatus(result) == 200);
+            });
+  }
+
+  @Test
+  void bulkThatOutlastsAnAttemptGetsDefiniteOutcomes() {
+    List<WriteResult> results = writeWithSlowAnalysis(Duration.ofMillis(900));
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(results).map(TestDocuments::getStatus).containsOnly(200, 429);
+    assertExactlyTheReportedItemsAreSaved(results);
+  }
+
+  @Test
+  void itemsThatAnUnansweredAttemptHasSavedGetTheirOutcome() {
+    writeWithSlowIndexing(Duration.ofSeconds(30));
+    cluster.runFor(Duration.ofSeconds(30));
+    UUID indexUuid = cluster.getState().indices().get("items").uuid();
+    SimulatedNode leader =
+        cluster.awaitLeader(cluster.getState().getRoutes(indexUuid).getFirst().shardId());
+    coordinator = cluster.getProcess(leader == cluster.getNode(0) ? 1 : 0);
+    AtomicBoolean isLost = new AtomicBoolean();
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet ->
+                packet.rpcName().equals("document.write")
+                    && packet.isResponse()
+                    && !isLost.getAndSet(true));
+
+    var write = startWrite(createLargeItems("lost", 2), Duration.ofSeconds(7));
+    // These bulks keep the window closed for the resend, which follows after 3 s.
+    cluster.runFor(Duration.ofMillis(100));
+    for (int i = 0; i < 60; i++) {
+      var _ = startWrite(createLargeItems("other" + i + "-", 4), Duration.ofSeconds(3));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    List<WriteResult> results = cluster.await(write);
+
+    assertThat(isLost).isTrue();
+    assertThat(results).map(TestDocuments::getStatus).containsOnly(200);
   }
 
   @Test

@@ -4,14 +4,17 @@ import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.metadata.index.AliasAction;
 import io.cedarline.shard.mutation.WriteOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,9 +27,10 @@ class WriteOrderTest {
     "live new live, false",
     "new live, false",
     "new live new, false",
-    "next live next, true"
+    "next live next, true",
+    "live next live, true"
   })
-  void itemsWithOneIdKeepTheirOrderDuringAnAliasSwitch(String names, boolean expectsRefusals) {
+  void itemsWithOneIdKeepTheirOrderDuringAnAliasSwitch(String names, boolean expectsKeyRefusals) {
     cluster.createIndex("old", "{\"aliases\": {\"live\": {}}}");
     cluster.createIndex("new", "{\"aliases\": {\"next\": {}}}");
     List<CompletableFuture<List<WriteResult>>> bulks = new ArrayList<>();
@@ -65,6 +69,32 @@ class WriteOrderTest {
     assertThat(allResults).map(WriteResult::indexName).contains("old", "new");
     assertThat(allResults)
         .map(TestDocuments::getStatus)
-        .hasSameElementsAs(expectsRefusals ? List.of(200, 422, 503) : List.of(200));
+        .hasSameElementsAs(expectsKeyRefusals ? List.of(200, 422) : List.of(200));
+  }
+
+  @Test
+  void itemIsNotAppliedAfterOneWhoseRetryCouldFollowItsAliasThere() {
+    UUID oldUuid =
+        cluster
+            .createIndex(
+                "old",
+                "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 0}, \"aliases\":"
+                    + " {\"live\": {}}}")
+            .uuid();
+    cluster.createIndex("new", 1);
+    SimulatedNode holder =
+        cluster.awaitLeader(cluster.getState().getRoutes(oldUuid).getFirst().shardId());
+    holder.kill();
+    cluster.runFor(Duration.ofSeconds(5));
+    List<WriteItem> items =
+        List.of(
+            TestDocuments.createIndexItem("new", "a", "{}", null),
+            TestDocuments.createIndexItem("live", "a", "{}", null),
+            TestDocuments.createIndexItem("new", "a", "{}", null),
+            TestDocuments.createIndexItem("new", "b", "{}", null));
+
+    assertThat(cluster.await(TestDocuments.writeBulk(cluster.getAnyProcess(), items, null)))
+        .map(TestDocuments::getStatus)
+        .containsExactly(200, 503, 503, 200);
   }
 }

@@ -84,6 +84,10 @@ final class PendingWrite implements ShardBatches.Part<ClientMutation, WriteOutco
     return awaitsIndexing;
   }
 
+  boolean hasRetryableRefusal() {
+    return isRefusedWith(type -> type.status() == 429 || type.status() >= 500);
+  }
+
   boolean isOutcomeUnknown() {
     return isRefusedWith(ErrorType.OUTCOME_UNKNOWN::equals);
   }

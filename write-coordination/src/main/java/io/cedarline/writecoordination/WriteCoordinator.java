@@ -56,6 +56,7 @@ final class WriteCoordinator {
   private final Fences fences;
   private final WriteTargetResolver resolver;
   private final FormerOutcomeFinder formerOutcomes;
+  private final UnknownOutcomeFinder unknownOutcomes;
   private final LeaderDirectory directory;
   private final RefreshCoordinator refreshes;
   private final ShardBudget budget;
@@ -74,6 +75,7 @@ final class WriteCoordinator {
     this.fences = fences;
     this.resolver = new WriteTargetResolver(metadata, fences, indices);
     this.formerOutcomes = new FormerOutcomeFinder(directory, budget);
+    this.unknownOutcomes = new UnknownOutcomeFinder(directory, budget);
     this.directory = directory;
     this.refreshes = refreshes;
     this.budget = budget;
@@ -154,6 +156,9 @@ final class WriteCoordinator {
             _ -> {
               if (prepared.stream().anyMatch(PendingWrite::wasRedirected)) {
                 WriteOrder.failOvertakenWrites(request.writes);
+              }
+              if (targets.size() > 1 || writes.size() < request.writes.size()) {
+                WriteOrder.failSuccessorsOfRefusals(request.writes, prepared);
               }
               Set<PendingWrite> deferred =
                   targets.size() == 1 ? Set.of() : WriteOrder.selectDeferredWrites(prepared);
@@ -296,9 +301,11 @@ final class WriteCoordinator {
             _ -> {
               List<PendingWrite> delayed =
                   writes.stream().filter(PendingWrite::awaitsIndexing).toList();
-              return delayed.isEmpty()
-                      || request.deadline.getRemaining().compareTo(MIN_RESEND_TIMEOUT) < 0
-                  ? completedFuture(null)
+              if (delayed.isEmpty()) {
+                return completedFuture(null);
+              }
+              return request.deadline.getRemaining().compareTo(MIN_RESEND_TIMEOUT) < 0
+                  ? unknownOutcomes.resolveOutcomes(delayed, request.deadline, request.sources)
                   : sendUntilAdmitted(delayed, request);
             });
   }

@@ -2,12 +2,13 @@ package io.cedarline.writecoordination;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps the order of a request's items that have one id and different names. After a fence, names
@@ -23,29 +24,77 @@ final class WriteOrder {
 
   private WriteOrder() {}
 
-  /**
-   * Returns the writes that must wait, because their id goes to another index first. Aliases go
-   * first, because they can move.
-   */
-  static Set<PendingWrite> selectDeferredWrites(List<PendingWrite> prepared) {
-    Map<String, Destination> firstById = new HashMap<>();
-    Set<PendingWrite> deferred = new HashSet<>();
-    List<PendingWrite> aliasesFirst =
-        prepared.stream()
-            .filter(write -> !write.isAnswered())
-            .sorted(
-                Comparator.comparing(write -> write.getItem().index().equals(write.getIndexName())))
-            .toList();
-    for (PendingWrite write : aliasesFirst) {
-      Destination destination = Destination.of(write);
-      if (!firstById.computeIfAbsent(destination.id, _ -> destination).equals(destination)) {
-        deferred.add(write);
-      }
-    }
-    return deferred;
+  private static boolean usesAlias(PendingWrite write) {
+    return !write.getItem().index().equals(write.getIndexName());
   }
 
-  /** Fails each redirected write whose new index has already saved a later item with its id. */
+  /** Returns the writes that must wait, because their id goes to another index first. */
+  static Set<PendingWrite> selectDeferredWrites(List<PendingWrite> prepared) {
+    Map<String, List<PendingWrite>> writesById =
+        prepared.stream()
+            .filter(write -> !write.isAnswered())
+            .collect(Collectors.groupingBy(write -> write.getRequest().documentId()));
+    return writesById.values().stream()
+        .flatMap(WriteOrder::streamDeferredWrites)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * An alias can move to the index of a later write, which therefore waits for it. If the aliases
+   * of one id have one index, all writes to that go first. Otherwise only the first run of writes
+   * to one index does.
+   */
+  private static Stream<PendingWrite> streamDeferredWrites(List<PendingWrite> writesOfId) {
+    List<Destination> aliasDestinations =
+        writesOfId.stream().filter(WriteOrder::usesAlias).map(Destination::of).distinct().toList();
+    Destination first =
+        aliasDestinations.size() == 1
+            ? aliasDestinations.getFirst()
+            : Destination.of(writesOfId.getFirst());
+    Predicate<PendingWrite> goesToFirst = write -> Destination.of(write).equals(first);
+    return aliasDestinations.size() > 1
+        ? writesOfId.stream().dropWhile(goesToFirst)
+        : writesOfId.stream().filter(goesToFirst.negate());
+  }
+
+  /**
+   * Fails each of the unsent {@code writes} that the retry of an earlier write with its id could
+   * overwrite. The retry of a write through an alias can go to any index.
+   */
+  static void failSuccessorsOfRefusals(
+      List<PendingWrite> requestWrites, List<PendingWrite> writes) {
+    Set<PendingWrite> unsent = Set.copyOf(writes);
+    Set<Destination> refusedDestinations = new HashSet<>();
+    Set<String> idsRefusedEverywhere = new HashSet<>();
+    for (PendingWrite write : requestWrites) {
+      String id = write.getItem().documentId();
+      if (id == null) {
+        continue;
+      }
+      if (write.hasRetryableRefusal()) {
+        if (write.isPrepared() && !usesAlias(write)) {
+          refusedDestinations.add(Destination.of(write));
+        } else {
+          idsRefusedEverywhere.add(id);
+        }
+      } else if (unsent.contains(write)
+          && !write.isAnswered()
+          && (idsRefusedEverywhere.contains(id)
+              || refusedDestinations.contains(Destination.of(write)))) {
+        write.fail(
+            new CedarlineException(
+                ErrorType.NO_QUORUM,
+                "an earlier item of this request with the id [%s] has failed; retry both in order"
+                    .formatted(id)),
+            false);
+      }
+    }
+  }
+
+  /**
+   * Fails each redirected write whose new index has already saved a later item with its id, as when
+   * its index has become an alias. The status is final, because a retry would reverse the two.
+   */
   static void failOvertakenWrites(List<PendingWrite> requestWrites) {
     Set<Destination> savedLater = new HashSet<>();
     for (PendingWrite write : requestWrites.reversed()) {
@@ -56,7 +105,7 @@ final class WriteOrder {
           && savedLater.contains(Destination.of(write))) {
         write.fail(
             new CedarlineException(
-                ErrorType.NO_QUORUM,
+                ErrorType.VERSION_CONFLICT,
                 "[%s] moved to index [%s], which has already saved a later item of this request with the same id"
                     .formatted(write.getItem().index(), write.getIndexName())),
             false);

@@ -25,6 +25,8 @@ public final class ClientRequest {
   private final long byteCount;
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
   private final AnalysisChecks analysisChecks = new AnalysisChecks();
+  private long submittedNanos;
+  private long lastAnalysisNanos;
   private int loggedDocumentCount;
   private boolean isEntryOvertaken;
   private SourceBudget sourceBudget;
@@ -98,6 +100,19 @@ public final class ClientRequest {
 
   private void answerAfter(CompletableFuture<Long> applied) {
     Futures.forward(applied.thenApply(_ -> List.of(outcomes)), result);
+  }
+
+  void markSubmitted(long nowNanos) {
+    submittedNanos = nowNanos;
+  }
+
+  void recordAnalysis(long durationNanos) {
+    lastAnalysisNanos = durationNanos;
+  }
+
+  /** Returns the age of this request after one more analysis like its last. */
+  long estimateAgeAfterNextEntry(long nowNanos) {
+    return nowNanos - submittedNanos + lastAnalysisNanos;
   }
 
   List<DocumentItems> getDocuments() {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * never an earlier request for their document.
  */
 public final class WriteQueue {
-  /** Refuses the documents that have waited {@link #MAX_INDEXING_DELAY} for the window. */
+  /** Refuses the documents that are not logged within {@link #MAX_INDEXING_DELAY}. */
   public static final ErrorType INDEXING_BACKLOG = new ErrorType(429, "indexing_backlog_exception");
 
   /** Below the timeout of a coordinator's attempt, after which the outcome would be unknown. */
@@ -117,6 +117,7 @@ public final class WriteQueue {
               .formatted(context.getShardId(), items.size(), MAX_QUEUE_DELAY.toSeconds()));
     }
 
+    request.markSubmitted(now);
     ClientItem item = new ClientItem(request, now);
     items.add(item);
     ClientRequest predecessor = documentOrder.addRequest(request);
@@ -175,6 +176,11 @@ public final class WriteQueue {
         scope.execute(this::drain);
         return;
       }
+      if (items.getFirst() instanceof ClientItem first && isOutOfTime(first.request)) {
+        refuseUnlogged(first);
+        recordCount++;
+        continue;
+      }
       IndexingWindow window = log.getIndexingWindow();
       if (!window.admitsAnyWrite()) {
         if (refuseOverdueRequest()) {
@@ -210,16 +216,26 @@ public final class WriteQueue {
         break;
       }
       if (item instanceof ClientItem overdue) {
-        removeRequest(overdue);
-        String reason =
-            "writes to shard [%s] arrive faster than they become searchable; send fewer or smaller bulks at a time, or raise [timeout]"
-                .formatted(context.getShardId());
-        overdue.request.refuseUnlogged(
-            new WriteOutcome.Refused(INDEXING_BACKLOG, reason), log.append(List.of()));
+        refuseUnlogged(overdue);
         return true;
       }
     }
     return false;
+  }
+
+  /** A request gets at least one entry, so that its coordinator's resends make progress. */
+  private boolean isOutOfTime(ClientRequest request) {
+    return request.isPartlyLogged()
+        && request.estimateAgeAfterNextEntry(context.getNanoTime()) >= MAX_INDEXING_DELAY.toNanos();
+  }
+
+  private void refuseUnlogged(ClientItem item) {
+    removeRequest(item);
+    String reason =
+        "writes to shard [%s] arrive faster than they become searchable; send fewer or smaller bulks at a time, or raise [timeout]"
+            .formatted(context.getShardId());
+    item.request.refuseUnlogged(
+        new WriteOutcome.Refused(INDEXING_BACKLOG, reason), log.append(List.of()));
   }
 
   private boolean awaitsPrefetch(Item item) {
@@ -309,9 +325,11 @@ public final class WriteQueue {
       throw rejection;
     }
     analyzing = true;
+    long startNanos = context.getNanoTime();
     CompletableFuture<Void> resumed = scope.resume(finished);
     resumed.whenComplete(
         (_, _) -> {
+          item.request.recordAnalysis(context.getNanoTime() - startNanos);
           List<ClientRequest> released = overtaken.removeAnalyzed(item.request);
           if (released.isEmpty()) {
             resumeDrain();
