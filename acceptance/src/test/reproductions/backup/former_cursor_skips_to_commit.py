@@ -16,6 +16,8 @@ from operations_support import (
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with Deployment() as deployment:

@@ -9,6 +9,8 @@ from operations_support import Deployment, call_api, call_checked, read_feed, ru
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main(restores_twice=False):
     with Deployment() as deployment:

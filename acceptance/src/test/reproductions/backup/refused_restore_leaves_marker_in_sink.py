@@ -13,6 +13,8 @@ from restore_support import replace_by_restore, wait_for_final_status
 
 from cluster import CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
+
 
 def write_listings(url, prefix):
     write_documents(url, "listings", [(f"{prefix}{number}", {}) for number in range(10)])

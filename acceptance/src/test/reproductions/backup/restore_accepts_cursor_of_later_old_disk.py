@@ -18,6 +18,8 @@ from operations_support import (
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main():
     with Deployment() as deployment:

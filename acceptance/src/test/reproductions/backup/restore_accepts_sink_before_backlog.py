@@ -11,6 +11,8 @@ from operations_support import Deployment, call_checked, run_checked
 
 from cluster import CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with Deployment() as deployment:

@@ -10,6 +10,8 @@ import subprocess
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
+
 
 def main():
     with Cluster(1, memory="2gb", cores=4) as cluster:

@@ -14,6 +14,8 @@ from operations_support import (
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main(source_executable=CURRENT_EXECUTABLE):
     with Deployment() as deployment:

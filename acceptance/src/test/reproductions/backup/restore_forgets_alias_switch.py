@@ -18,6 +18,8 @@ from operations_support import (
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def create_uuid_v7():
     timestamp, random = f"{int(time.time() * 1000):012x}", uuid.uuid4().hex

@@ -8,6 +8,8 @@ from operations_support import Deployment, call_checked, run_checked
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main():
     with Deployment() as deployment:

@@ -11,6 +11,7 @@ from operations_support import Deployment, call_checked, run_checked
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
 # Index name: (first mappings, later mappings, later settings, document, query).
 CASES = {
     "ignore_above": (

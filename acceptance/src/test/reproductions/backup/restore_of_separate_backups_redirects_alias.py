@@ -11,6 +11,7 @@ from clients_support import read_feed
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 INDICES = ("listings-1", "listings-2")
 
 

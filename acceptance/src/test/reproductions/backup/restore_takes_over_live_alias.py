@@ -15,6 +15,8 @@ from operations_support import (
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def run_case(deployment, url, alias, alias_options):
     former_index, live_index = f"{alias}-1", f"{alias}-2"

@@ -19,6 +19,8 @@ from restore_support import SOLE_SHARD_SETTINGS, replace_by_restore, wait_for_fi
 
 from cluster import CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
+
 
 def deliver_listings(url, prefix, count):
     write_documents(url, "listings", [(f"{prefix}{number}", {}) for number in range(count)])

@@ -7,6 +7,8 @@ from operations_support import Deployment, call_api, call_checked, run_checked
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main():
     configuration = {"index": "listings"} if CONTROL else {"index": "listings", "start": "earliest"}

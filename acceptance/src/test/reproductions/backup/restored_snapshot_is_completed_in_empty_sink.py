@@ -11,6 +11,7 @@ from operations_support import Deployment, call_checked, run_checked, write_docu
 
 from cluster import CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
 DOCUMENT_COUNT = 100
 
 

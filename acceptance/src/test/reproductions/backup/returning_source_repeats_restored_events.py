@@ -16,6 +16,8 @@ from restore_support import SOLE_SHARD_SETTINGS, wait_for_final_status
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main():
     with Deployment() as deployment:

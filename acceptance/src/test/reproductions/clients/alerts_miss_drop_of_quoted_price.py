@@ -8,6 +8,7 @@ from alerts_support import collect_alerts
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
 PRICES = [1800, 900] if CONTROL else ["1800", "900"]
 EXPECTED_ALERTS = [("lamp", "new_match"), ("lamp", "price_drop")]
 

@@ -8,6 +8,8 @@ from connectors_support import create_index, start_lossy_proxy
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
+
 
 def main():
     with start_single_node() as cluster:

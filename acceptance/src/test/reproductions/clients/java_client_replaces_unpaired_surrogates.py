@@ -8,6 +8,8 @@ from clients_support import read_feed, run_java_source
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with Cluster(1, memory="1500mb", cores=2) as cluster:

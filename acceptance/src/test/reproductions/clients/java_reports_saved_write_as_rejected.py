@@ -8,6 +8,8 @@ from clients_support import read_feed, run_java_source, start_http_proxy
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
+
 
 def main():
     with Cluster(3, memory="3gb", cores=3) as cluster:

@@ -22,6 +22,7 @@ from writes_support import index_documents, read_events
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request, wait_until
 
+RUNS_IN_CI = True
 DAY_MILLIS = 86_400_000
 QUERY = {"range": {"ends_at": {"lt": "now"}}}
 

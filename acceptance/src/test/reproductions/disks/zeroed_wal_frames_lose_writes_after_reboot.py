@@ -12,6 +12,7 @@ from restore_support import SOLE_SHARD_SETTINGS
 
 from cluster import CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
 WRITE_COUNT = 100
 
 

@@ -11,6 +11,7 @@ from feed_support import write_documents
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 READ_PATH = "/_feed/audit/_read"
 
 

@@ -9,6 +9,8 @@ from operations_support import Deployment, call_checked
 
 from cluster import BASE_PORT, CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with Deployment() as deployment:

@@ -20,6 +20,8 @@ from operations_support import (
 
 from cluster import BASE_PORT, CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
+
 
 def main():
     with Deployment() as deployment:

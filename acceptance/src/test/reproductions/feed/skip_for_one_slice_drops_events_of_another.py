@@ -11,6 +11,8 @@ from kafka_support import write_documents
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request, start_single_node
 
+RUNS_IN_CI = True
+
 
 def read_slice(url, slice_id, cursor=None):
     """Returns the event ids and the last cursor, or None and the reason of a refusal."""

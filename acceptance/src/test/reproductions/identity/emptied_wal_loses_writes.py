@@ -7,6 +7,8 @@ from operations_support import Deployment, call_api, call_checked
 
 from cluster import CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with Deployment() as deployment:

@@ -12,6 +12,8 @@ from core_support import load_documents, stop_node, try_request
 
 from cluster import CONTROL, Cluster, is_running, run_reproduction, send_checked, wait_until
 
+RUNS_IN_CI = True
+
 
 def main():
     with Cluster(1, memory="2gb", cores=2) as cluster:

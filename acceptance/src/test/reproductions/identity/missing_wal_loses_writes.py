@@ -10,6 +10,8 @@ from operations_support import Deployment, call_api, call_checked, get_health, w
 
 from cluster import CONTROL, run_reproduction, wait_until
 
+RUNS_IN_CI = True
+
 
 def main():
     with Deployment() as deployment:

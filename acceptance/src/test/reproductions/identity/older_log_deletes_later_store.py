@@ -11,6 +11,8 @@ from history_support import FaultCluster
 
 from cluster import CONTROL, is_running, run_reproduction, send_checked, wait_until
 
+RUNS_IN_CI = True
+
 
 def main():
     with FaultCluster(1) as cluster:

@@ -15,6 +15,7 @@ from connectors_support import (
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
 CHANGE_LOG = """\
 {"index":{"_id":"A"}}
 {"price":"100 EUR"}

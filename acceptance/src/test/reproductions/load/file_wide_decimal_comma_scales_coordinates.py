@@ -7,6 +7,8 @@ from connectors_support import get_source, run_load, write_file
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
+
 
 def main():
     with start_single_node() as cluster:

@@ -8,6 +8,8 @@ from connectors_support import count_repeats, create_index, run_killed_load, run
 
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node
 
+RUNS_IN_CI = True
+
 
 def main():
     with start_single_node() as cluster:

@@ -9,6 +9,7 @@ from search_support import join_failures
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
 TITLES = {"A": "Lego\u2122 castle", "B": "Chanel N\u00ba5", "C": "Capacitor 10\u00b5F\u2026"}
 
 

@@ -12,6 +12,8 @@ from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def create_mappings(zip_type):
     return {"properties": {"title": {"type": "text"}, "zip": {"type": zip_type}}}

@@ -12,6 +12,7 @@ from load_support import create_index, run_load
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 ROW_COUNT = 3000
 
 

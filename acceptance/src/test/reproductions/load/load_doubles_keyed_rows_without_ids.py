@@ -11,6 +11,7 @@ from search_support import join_failures
 
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node
 
+RUNS_IN_CI = True
 ITEM = '{"create":{"idempotency_key":"sale-1"}}\n{"title":"lamp","price":1800}\n'
 
 

@@ -9,6 +9,8 @@ from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
+
 
 def main(deletes_first_target=False):
     with Cluster(1, memory="1500mb", cores=2) as cluster:

@@ -10,6 +10,7 @@ from load_support import create_index, load_new_rows
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 LOADER = os.environ.get("CEDARLINE", "bin/cedarline")
 
 

@@ -8,4 +8,5 @@ from load_doubles_retyped_rows_after_respelling import main
 
 from cluster import run_reproduction
 
+RUNS_IN_CI = True
 run_reproduction(lambda: main(loads_in_between=False))

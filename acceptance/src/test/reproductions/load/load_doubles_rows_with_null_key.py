@@ -17,6 +17,7 @@ from connectors_support import (
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
 ROW_COUNT = 20
 
 

@@ -9,6 +9,7 @@ from search_support import join_failures
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
 # The file, its unambiguous form, the options, and the acceptable values.
 CASES = {
     "sizes": ('id,v\nA,"10,20"\nB,"30,40"\n', 'id,v\nA,"10, 20"\n', (), ["10,20", "10, 20"]),

@@ -9,6 +9,7 @@ from search_support import join_failures
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
 FORMATS = {"listed": "strict_date_optional_time||epoch_second", "sold": "MM/dd/yyyy"}
 EXPECTED_DATES = {"listed": "2024-01-31", "sold": "2024-02-01"}
 

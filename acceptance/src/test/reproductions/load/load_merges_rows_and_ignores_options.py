@@ -6,6 +6,7 @@ from clients_support import run_load
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 ALL = {"match_all": {}}
 # name: (extension, content, (trigger text, control text), mappings, options, query, expected count)
 CASES = {

@@ -8,6 +8,7 @@ from connectors_support import create_index, get_source, run_load, write_file
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
 ROWS = 'sku|title|price\nA|"Vintage lamp|50\nB|Chair|60\nC|TV 32"|700\nD|Desk|80\n'
 
 

@@ -10,6 +10,8 @@ from load_types_support import run_load_with_proposal
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with Cluster(1, memory="1500mb", cores=2) as cluster:

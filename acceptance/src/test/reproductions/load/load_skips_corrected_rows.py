@@ -11,6 +11,8 @@ from load_support import create_index, run_load
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
+
 
 def main():
     with Cluster(1, memory="1500mb", cores=2) as cluster:

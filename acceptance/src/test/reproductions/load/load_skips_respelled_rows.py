@@ -8,6 +8,7 @@ from load_support import create_index, run_load
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 KEYWORD = {"type": "keyword"}
 MAPPINGS = (
     {"properties": {"model": KEYWORD}}

@@ -10,6 +10,7 @@ from connectors_support import create_index, run_checked_load, run_load, write_f
 
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node
 
+RUNS_IN_CI = True
 HEADER = "code,sold\n"
 MONDAY_ROWS = "2134,2024-01-01T10:00:00Z\nA7,2024-01-01T10:00:00+09:00\n"
 TUESDAY_ROWS = "02134,2024-01-01T10:00:00Z\nA7,2024-01-01T10:00:00-05:00\nB1,2024-01-02T10:00:00Z\n"

@@ -8,6 +8,8 @@ from search_support import join_failures
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
+
 
 def main():
     with start_single_node() as cluster:

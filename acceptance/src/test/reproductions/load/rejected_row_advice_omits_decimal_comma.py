@@ -14,6 +14,7 @@ from connectors_support import (
 
 from cluster import CONTROL, run_reproduction, start_single_node
 
+RUNS_IN_CI = True
 ROWS = 'sku,price\nA,"12,50"\nB,"7,99"\nC,"1.099,50"\nD,1.250 EUR\n'
 
 

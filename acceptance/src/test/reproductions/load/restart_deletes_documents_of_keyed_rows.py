@@ -11,6 +11,7 @@ from connectors_support import create_index, run_load, write_file
 
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node
 
+RUNS_IN_CI = True
 PRICES = [*range(100, 199), 12.5]
 
 

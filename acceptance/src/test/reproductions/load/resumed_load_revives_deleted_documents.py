@@ -9,6 +9,8 @@ from connectors_support import create_index, get_source, run_killed_load, run_lo
 
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node
 
+RUNS_IN_CI = True
+
 
 def main():
     with start_single_node() as cluster:

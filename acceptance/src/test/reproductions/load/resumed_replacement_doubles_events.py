@@ -17,6 +17,8 @@ from connectors_support import (
 
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node
 
+RUNS_IN_CI = True
+
 
 def main():
     with start_single_node() as cluster:

@@ -12,6 +12,8 @@ from history_support import FaultCluster
 
 from cluster import CONTROL, run_reproduction, send_checked
 
+RUNS_IN_CI = True
+
 
 def main():
     with FaultCluster(1, memory="2gb") as cluster:

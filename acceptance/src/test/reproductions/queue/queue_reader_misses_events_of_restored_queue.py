@@ -20,6 +20,8 @@ from cluster import (
     wait_until,
 )
 
+RUNS_IN_CI = True
+
 
 def main():
     with start_single_node() as cluster:

@@ -10,6 +10,8 @@ from operations_support import Deployment, call_api, call_checked
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def move_alias(url: str, source: str, target: str) -> None:
     actions = [

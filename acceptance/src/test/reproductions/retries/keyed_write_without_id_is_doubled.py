@@ -11,6 +11,7 @@ from writes_support import read_events, send_bulk
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
 SOURCE = b'{"title":"Desk lamp"}'
 
 

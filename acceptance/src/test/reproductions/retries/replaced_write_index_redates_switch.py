@@ -12,6 +12,7 @@ from restore_redates_alias_switch import write_document
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
 EXECUTABLE = os.environ.get("CEDARLINE", CURRENT_EXECUTABLE)
 
 

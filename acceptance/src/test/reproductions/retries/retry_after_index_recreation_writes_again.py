@@ -8,6 +8,8 @@ from history_support import create_uuid7
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with Cluster(1, memory="1500mb", cores=2) as cluster:

@@ -8,6 +8,8 @@ without consumers.
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
+
 
 def main():
     with Cluster(1, memory="2gb", cores=4) as cluster:

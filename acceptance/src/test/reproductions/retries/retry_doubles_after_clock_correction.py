@@ -12,6 +12,8 @@ from history_support import FaultCluster, create_uuid7, is_ambiguous
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
+
 
 def move_alias(url: str, alias: str, source: str, target: str) -> None:
     actions = [

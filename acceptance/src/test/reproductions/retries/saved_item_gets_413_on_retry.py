@@ -14,6 +14,7 @@ from leads_support import read_events, send_bulk
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
 DOCUMENT_BYTES = 100_000 if CONTROL else 1_000_000
 
 

@@ -8,6 +8,8 @@ from history_support import FaultCluster, encode_ndjson, read_feed
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
+
 
 def main():
     with FaultCluster(1) as cluster:

@@ -8,6 +8,7 @@ from search_support import create_index, index_documents, join_failures, list_id
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
 ANALYSIS = {
     "filter": {"parts": {"type": "word_delimiter_graph", "preserve_original": not CONTROL}},
     "analyzer": {"models": {"tokenizer": "whitespace", "filter": ["parts", "lowercase"]}},

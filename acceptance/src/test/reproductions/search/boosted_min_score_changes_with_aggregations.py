@@ -8,6 +8,7 @@ from search_support import create_index, index_documents, join_failures, list_id
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
 # The boost, min_score, and the expected number of matches among the popularities 1 to 100.
 CASES = [(3, 150, 51), (3, 60, 81), (0.5, 40, 21)]
 

@@ -8,6 +8,7 @@ from search_support import create_index, index_documents, list_ids, run_search
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
 EXPECTED_IDS_BY_GROUP = {"chairs": ["1"], "tables": ["2"]}
 
 

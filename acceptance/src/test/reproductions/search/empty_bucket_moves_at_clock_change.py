@@ -10,6 +10,7 @@ from operations_support import Deployment, call_checked, write_documents
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
 ZONE = "Australia/Sydney" if CONTROL else "Australia/Lord_Howe"
 HISTOGRAM = {"field": "listed_at", "calendar_interval": "hour", "time_zone": ZONE}
 

@@ -9,6 +9,7 @@ from search_support import create_index, index_documents, join_failures, list_id
 
 from cluster import CONTROL, Cluster, run_reproduction, send_request
 
+RUNS_IN_CI = True
 INDEX = "listings"
 TEXT = "new" if CONTROL else ""
 EXPECTED_IDS = ["new"] if CONTROL else ["empty"]

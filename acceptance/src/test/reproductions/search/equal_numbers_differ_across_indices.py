@@ -8,6 +8,7 @@ from core_support import load_documents
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 SIZES = [40, 41, 42]
 
 

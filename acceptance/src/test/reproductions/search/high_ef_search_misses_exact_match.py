@@ -10,6 +10,7 @@ from search_support import create_index, index_documents, list_ids, run_search
 
 from cluster import CONTROL, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 VECTORS = {f"variant{i}": [1000, 0, 300 + i, 700] for i in range(20)}
 DISTANT_VECTOR = [-100_000, 30_000, 0, 50_000]
 

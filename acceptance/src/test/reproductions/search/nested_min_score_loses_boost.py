@@ -8,6 +8,8 @@ from search_support import create_index, index_documents, list_ids, run_search
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
+
 
 def main():
     function = {

@@ -9,6 +9,7 @@ from search_support import create_index, index_documents, join_failures
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
 FILTERS = {
     "explicit_rule": {"synonyms": ["tv => television"]},
     "no_expansion": {"synonyms": ["television, tv"], "expand": False},

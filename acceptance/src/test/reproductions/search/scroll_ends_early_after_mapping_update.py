@@ -8,6 +8,7 @@ from search_support import create_index, index_documents, list_ids
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
 DOCUMENT_COUNT = 100
 MAX_PAGE_COUNT = 50
 

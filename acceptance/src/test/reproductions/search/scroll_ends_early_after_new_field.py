@@ -7,6 +7,7 @@ from search_support import create_index, index_documents, list_ids
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 DOCUMENT_COUNT = 20
 QUERY = {"simple_query_string": {"query": "the shoe", "default_operator": "and"}}
 

@@ -11,6 +11,7 @@ from search_support import create_index, index_documents, join_failures, list_id
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 DOCUMENTS_PER_INDEX = 200
 PAGE_SIZE = 10
 MAX_PAGE_COUNT = 400

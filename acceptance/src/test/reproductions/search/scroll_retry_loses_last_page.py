@@ -7,6 +7,8 @@ from history_support import FaultCluster
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
+
 
 def main():
     with FaultCluster(1) as cluster:

@@ -8,6 +8,7 @@ in time is rolled over.
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
 MAPPINGS = {"mappings": {"properties": {"price": {"type": "scaled_float", "scaling_factor": 10}}}}
 DOCUMENT_COUNT = 40
 

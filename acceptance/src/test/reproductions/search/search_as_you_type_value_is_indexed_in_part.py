@@ -9,6 +9,7 @@ from search_support import create_index, join_failures, list_ids, run_search
 
 from cluster import CONTROL, run_reproduction, send_request
 
+RUNS_IN_CI = True
 EDGE_NGRAM = {"type": "edge_ngram", "min_gram": 1, "max_gram": 20}
 WORD_DELIMITER = {"type": "word_delimiter_graph", "catenate_all": True}
 CASES = {

@@ -10,6 +10,8 @@ from core_support import load_documents
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
+RUNS_IN_CI = True
+
 
 def main():
     with Cluster(2, memory="2gb", cores=4) as cluster:

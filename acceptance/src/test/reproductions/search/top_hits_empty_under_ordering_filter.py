@@ -9,6 +9,7 @@ from search_support import create_index, index_documents, join_failures, list_id
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
 BRAND_COUNT = 40
 # For each order: the cheapest sold listing of each of the first three brands.
 EXPECTED_IDS_BY_ORDER_PATH = {

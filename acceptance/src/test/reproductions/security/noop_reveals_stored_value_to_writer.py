@@ -8,6 +8,8 @@ from limits_support import SecureClient
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with Cluster(1, memory="2gb", cores=2, options=["--secure"]) as cluster:

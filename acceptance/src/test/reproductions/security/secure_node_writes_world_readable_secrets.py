@@ -14,6 +14,8 @@ from limits_support import SecureClient
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def is_world_readable(path, root):
     """Considers path and its parent directories below root."""

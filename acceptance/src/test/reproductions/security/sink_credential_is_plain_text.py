@@ -9,6 +9,8 @@ from limits_support import SecureClient
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def main():
     with Cluster(1, memory="1200mb", cores=2, options=["--secure"]) as cluster:

@@ -7,6 +7,7 @@ from feed_support import Sink, find_log_lines
 
 from cluster import BASE_PORT, CONTROL, Cluster, run_reproduction, send_checked, wait_until
 
+RUNS_IN_CI = True
 PRIVATE_TEXT = "call 030-5550123"
 
 

@@ -11,6 +11,7 @@ from limits_support import SecureClient
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
 LATITUDE, PHONE_NUMBER = 52.123456, "call 030-5550123"
 
 

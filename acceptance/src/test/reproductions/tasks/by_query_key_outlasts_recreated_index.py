@@ -10,6 +10,8 @@ from search_support import create_index, index_documents
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request, start_single_node
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with start_single_node() as cluster:

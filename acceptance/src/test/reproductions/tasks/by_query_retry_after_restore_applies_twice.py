@@ -19,6 +19,7 @@ from operations_support import Deployment, call_api, call_checked, run_checked, 
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
 INCREMENT = {"script": "ctx._source.likes += 1"}
 VIEW = {"script": "ctx._source.views += 1"}
 SETTINGS = {"number_of_replicas": 0}

@@ -8,6 +8,7 @@ from search_support import create_index
 
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node, wait_for_task
 
+RUNS_IN_CI = True
 LISTING_COUNT = 6
 
 

@@ -11,6 +11,7 @@ from writes_support import index_documents, read_events
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request, start_single_node
 
+RUNS_IN_CI = True
 DOCUMENT_COUNT = 30_000
 DOCUMENTS_PER_TERM = 300
 

@@ -14,6 +14,8 @@ from writes_support import index_documents, read_events
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request, wait_for_task
 
+RUNS_IN_CI = True
+
 
 def check_own_field(url):
     english = {"type": "text", "analyzer": "english"}

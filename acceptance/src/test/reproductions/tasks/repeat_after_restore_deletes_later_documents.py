@@ -14,6 +14,7 @@ from writes_support import index_documents
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request, start_single_node
 
+RUNS_IN_CI = True
 BODY = {"query": {"term": {"seller_id": 42}}, "conflicts": "proceed"}
 PATH = "/listings/_delete_by_query"
 EXPECTED_IDS = {"L19", "new"}

@@ -13,6 +13,7 @@ from writes_support import index_documents
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request, start_single_node
 
+RUNS_IN_CI = True
 DOCUMENT_COUNT = 300
 MAX_DOCUMENT_COUNT = 100
 BODY = {"query": {"match_all": {}}, "max_docs": MAX_DOCUMENT_COUNT}

@@ -22,6 +22,7 @@ from cluster import (
     wait_for_task,
 )
 
+RUNS_IN_CI = True
 MAPPINGS = {
     "dynamic": False,
     "properties": {name: {"type": "keyword"} for name in ("seller", "brand", "city")},

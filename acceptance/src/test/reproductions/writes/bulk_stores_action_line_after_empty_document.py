@@ -9,6 +9,7 @@ from clients_support import read_feed
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
 SOURCE = {"title": "Desk lamp", "price": 1800}
 
 

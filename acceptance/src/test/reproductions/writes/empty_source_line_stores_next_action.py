@@ -6,6 +6,8 @@ the invalid source null instead.
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
+
 
 def main() -> str | None:
     with Cluster(1, memory="1gb", cores=2) as cluster:

@@ -12,6 +12,7 @@ from by_query_support import create_index
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request, start_single_node
 
+RUNS_IN_CI = True
 SOURCE = {"offer": {"likes": 1, "text": "\N{COUCH AND LAMP}" * 400_000}}
 
 

@@ -11,6 +11,7 @@ from by_query_support import create_index, list_matching_ids
 
 from cluster import CONTROL, run_reproduction, send_checked, send_request, start_single_node
 
+RUNS_IN_CI = True
 OFFER_MAPPING = {"properties": {"price": {"type": "long"}, "status": {"type": "keyword"}}}
 
 
