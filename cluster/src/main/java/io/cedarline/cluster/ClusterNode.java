@@ -278,8 +278,10 @@ public final class ClusterNode {
     backups = new BackupService(runtime, metadata, fences, router, documents, health);
     segments = new SegmentService(transport, metadata, shards);
     tasks = new TaskService(clock, timers, editor);
-    byQuery = new ByQueryService(runtime, timers, metadata, router, documents, search, backups);
-    metadataGroup.addController(byQuery.getController());
+    byQuery =
+        new ByQueryService(
+            runtime, clusterClock, timers, metadata, router, documents, search, backups);
+    byQuery.getControllers().forEach(metadataGroup::addController);
     metadataGroup.addController(new WriteHistoryAger(clock, metadata));
     metadataGroup.addController(
         new TaskController(clusterClock, controlLoop, metadata, router, refreshes::refresh));
@@ -414,6 +416,10 @@ public final class ClusterNode {
         .map(NodeMetadata::id)
         .sorted(Comparator.comparing(node -> !state.isLive(node)))
         .toList();
+  }
+
+  public Clock getClusterClock() {
+    return clusterClock;
   }
 
   public ClockJumpExchange getClockJumps() {

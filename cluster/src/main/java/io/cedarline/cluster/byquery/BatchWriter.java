@@ -16,6 +16,7 @@ import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.Precondition;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.state.RetentionClock;
+import io.cedarline.shardhost.write.StoredOutcomes;
 import io.cedarline.writecoordination.DocumentCoordinator;
 import io.cedarline.writecoordination.WriteItem;
 import java.util.ArrayList;
@@ -35,6 +36,10 @@ final class BatchWriter {
   private final Target target;
   private final IdempotencyKey generatedKey;
   private final long outcomeRetentionMillis;
+
+  /** Whether the shards report each conflict whose outcome they may have forgotten. */
+  private final boolean shardsReportForgottenOutcomes;
+
   private final List<Failure> failures = new ArrayList<>();
   private List<WriteItem> pendingItems = new ArrayList<>();
   private long changedCount;
@@ -51,6 +56,7 @@ final class BatchWriter {
     ByQueryState.RequestKey key = state.requestKey();
     outcomeRetentionMillis =
         key == null ? RetentionClock.GENERATED_KEY_RETENTION.toMillis() : key.retentionMillis();
+    shardsReportForgottenOutcomes = key == null && featureLevel >= FeatureLevel.FOURTH;
     Operation operation = ByQueryRequest.decodeOperation(plan.spec());
     for (Match match : state.checkpoint().batch()) {
       if (isWrittenAfterStart(target, match)) {
@@ -122,12 +128,7 @@ final class BatchWriter {
           pendingItems.add(item);
       case WriteOutcome.Refused refused -> addError(item.documentId(), refused.toException());
       case WriteOutcome.Failed failed when isConflict(failed.type()) && mayLackOutcomes() ->
-          addError(
-              item.documentId(),
-              new CedarlineException(
-                  ErrorType.NON_RETRYABLE_OUTCOME_UNKNOWN,
-                  "the document has changed, possibly by this task, which was interrupted for"
-                      + " longer than its outcomes are kept"));
+          addError(item.documentId(), StoredOutcomes.FORGOTTEN_TASK_WRITE.toException());
       case WriteOutcome.Failed failed when failed.type().equals(ErrorType.DOCUMENT_MISSING) ->
           addError(
               item.documentId(),
@@ -146,8 +147,9 @@ final class BatchWriter {
 
   /** Half of the retention is left for differences between clocks. */
   private boolean mayLackOutcomes() {
-    return clock.getEpochMillis() - generatedKey.findIssueTime().orElseThrow()
-        > outcomeRetentionMillis / 2;
+    return !shardsReportForgottenOutcomes
+        && clock.getEpochMillis() - generatedKey.findIssueTime().orElseThrow()
+            > outcomeRetentionMillis / 2;
   }
 
   /** An update reports a deleted document before it checks its precondition. */

@@ -146,7 +146,7 @@ final class ByQueryCommands {
               state,
               taskId,
               (task, last) -> {
-                ByQueryState current = addUnseenConflicts(last);
+                ByQueryState current = correctConflictCount(last);
                 return task.withByQuery(current.withoutPlan(FinalScans.createScan(current, state)))
                     .withProgress(computeFinalProgress(current))
                     .complete(epochMillis, null);
@@ -165,10 +165,15 @@ final class ByQueryCommands {
    * After a complete scan, each match of the start that is not counted was edited or deleted. Only
    * a pinned plan has a total without later documents, and a backup may lack some of its matches.
    */
-  private static ByQueryState addUnseenConflicts(ByQueryState state) {
+  private static ByQueryState correctConflictCount(ByQueryState state) {
     Plan plan = Objects.requireNonNull(state.plan());
     long unseenCount = state.totalCount() - state.result().countDocuments();
-    if (unseenCount <= 0 || state.isStopped() || !plan.isPinned() || plan.restoration() != null) {
+    // The scan also counts documents that began to match. With max_docs, the total omits conflicts.
+    boolean isTooHigh = unseenCount < 0 && state.totalCount() < plan.spec().maxDocumentCount();
+    if ((unseenCount <= 0 && !isTooHigh)
+        || state.isStopped()
+        || !plan.isPinned()
+        || plan.restoration() != null) {
       return state;
     }
     Failure failure =
@@ -179,7 +184,8 @@ final class ByQueryCommands {
                 ErrorType.VERSION_CONFLICT,
                 "version conflict, %d matches were edited or deleted after the task started"
                     .formatted(unseenCount)));
-    List<Failure> failures = plan.spec().abortsOnConflict() ? List.of(failure) : List.of();
+    List<Failure> failures =
+        plan.spec().abortsOnConflict() && unseenCount > 0 ? List.of(failure) : List.of();
     return state.withCheckpoint(
         state.checkpoint(), new Result(0, 0, unseenCount, 0, 0, 0, 0, failures));
   }

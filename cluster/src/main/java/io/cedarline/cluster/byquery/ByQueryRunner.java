@@ -77,12 +77,13 @@ final class ByQueryRunner {
   ByQueryRunner(
       String taskId,
       NodeRuntime runtime,
+      Clock clock,
       EventLoop timers,
       MetadataClient metadata,
       DocumentCoordinator documents,
       MatchScanner scanner) {
     this.taskId = taskId;
-    this.clock = runtime.getClock();
+    this.clock = clock;
     this.executor = runtime.getExecutor(WorkerPool.READ);
     this.random = runtime.createRandom();
     this.timers = timers;

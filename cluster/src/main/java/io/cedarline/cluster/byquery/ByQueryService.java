@@ -23,7 +23,6 @@ import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.metadata.state.Task;
 import io.cedarline.metadata.task.TaskService;
 import io.cedarline.shard.mutation.IdempotencyKey;
-import io.cedarline.shardhost.write.StoredOutcomes;
 import io.cedarline.writecoordination.DocumentCoordinator;
 import java.time.Duration;
 import java.util.List;
@@ -42,16 +41,21 @@ public final class ByQueryService {
   private final MetadataClient metadata;
   private final TaskPlanner planner;
   private final ByQueryController controller;
+  private final TaskAger ager;
 
+  /**
+   * {@code clock} is the one that a majority of nodes agrees on, because it decides {@code now}.
+   */
   public ByQueryService(
       NodeRuntime runtime,
+      Clock clock,
       EventLoop timers,
       MetadataClient metadata,
       ShardRouter router,
       DocumentCoordinator documents,
       SearchService search,
       BackupService backups) {
-    this.clock = runtime.getClock();
+    this.clock = clock;
     this.metadata = metadata;
     MatchScanner scanner = new MatchScanner(search);
     planner =
@@ -59,13 +63,15 @@ public final class ByQueryService {
             clock, runtime.getExecutor(WorkerPool.READ), router, documents, backups, scanner);
     controller =
         new ByQueryController(
-            taskId -> new ByQueryRunner(taskId, runtime, timers, metadata, documents, scanner));
+            taskId ->
+                new ByQueryRunner(taskId, runtime, clock, timers, metadata, documents, scanner));
+    ager = new TaskAger(clock, metadata);
     ByQueryCommands.TYPES.forEach(metadata::registerCommand);
     planner.registerHandler();
   }
 
-  public ClusterController getController() {
-    return controller;
+  public List<ClusterController> getControllers() {
+    return List.of(controller, ager);
   }
 
   /**
@@ -210,9 +216,7 @@ public final class ByQueryService {
     long ageMillis =
         nowMillis - new IdempotencyKey(text, 0, false).findIssueTime().orElse(nowMillis);
     if (ageMillis > retentionMillis.orElse(Long.MAX_VALUE)) {
-      throw new CedarlineException(
-          StoredOutcomes.KEY_EXPIRED,
-          "idempotency key [%s] is older than [index.idempotency.retention]".formatted(text));
+      throw TaskPlanner.createExpiredKeyError(text);
     }
     // The task must outlast a key from a clock that is ahead.
     return new RequestKey(
@@ -220,7 +224,8 @@ public final class ByQueryService {
         indices.stream().map(IndexMetadata::uuid).toList(),
         indices.stream().map(IndexMetadata::findOriginalUuid).toList(),
         digest,
-        retentionMillis.orElse(0) + Math.max(0, -ageMillis));
+        retentionMillis.orElse(0) + Math.max(0, -ageMillis),
+        0);
   }
 
   /**
@@ -244,12 +249,16 @@ public final class ByQueryService {
                     .thenCompose(
                         state -> {
                           requester.checkCredential();
-                          return planner.createPlan(
-                              request.toSpec(),
-                              targets,
-                              findCredentialName(requester, state),
-                              state,
-                              deadline);
+                          return planner
+                              .checkKeyWatermarks(key, state, deadline)
+                              .thenCompose(
+                                  _ ->
+                                      planner.createPlan(
+                                          request.toSpec(),
+                                          targets,
+                                          findCredentialName(requester, state),
+                                          state,
+                                          deadline));
                         }))
         .thenApply(
             counted ->

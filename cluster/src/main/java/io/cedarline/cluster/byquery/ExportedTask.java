@@ -58,7 +58,7 @@ public record ExportedTask(
   /** Returns the tasks in {@code state} that cover {@code index} and answer retries. */
   static List<ExportedTask> listTasks(ClusterState state, IndexMetadata index, long epochMillis) {
     return state.tasks().values().stream()
-        .filter(task -> task.answersRetries(epochMillis))
+        .filter(task -> task.isRetained(epochMillis, state.featureLevel()))
         .filter(task -> KeyedTasks.getKey(task).indexUuids().contains(index.uuid()))
         .map(task -> exportTask(task, index))
         .toList();

@@ -62,7 +62,7 @@ final class FinalScans {
     for (Task task : tasks) {
       ByQueryState completed = Objects.requireNonNull(task.byQuery());
       if (byteCount > MAX_BYTE_COUNT) {
-        builder.putTask(task.withByQuery(completed.withoutPlan(null)));
+        builder.replaceTask(task.withByQuery(completed.withoutPlan(null)));
       } else {
         byteCount += Json.toBytes(Objects.requireNonNull(completed.scan())).length;
       }

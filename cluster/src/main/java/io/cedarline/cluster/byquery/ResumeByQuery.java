@@ -39,7 +39,7 @@ record ResumeByQuery(
         new Restoration(scan.position(), restored.cancelled(), restored.result().failures(), true);
     ByQueryState resumed =
         new ByQueryState(
-            restored.requestKey(),
+            KeyedTasks.getKey(task).withAge(0),
             restored.totalCount(),
             documentsPerSecond,
             false,

@@ -17,10 +17,12 @@ import io.cedarline.common.transport.Lane;
 import io.cedarline.metadata.group.Resolved;
 import io.cedarline.metadata.routing.Deadline;
 import io.cedarline.metadata.routing.Failures;
+import io.cedarline.metadata.routing.ShardResult;
 import io.cedarline.metadata.routing.ShardRouter;
 import io.cedarline.metadata.routing.ShardRpc;
 import io.cedarline.metadata.state.ByQueryState.Pin;
 import io.cedarline.metadata.state.ByQueryState.Plan;
+import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ByQueryState.Spec;
 import io.cedarline.metadata.state.ByQueryState.Target;
 import io.cedarline.metadata.state.ClusterState;
@@ -30,7 +32,12 @@ import io.cedarline.search.dependency.Dependency;
 import io.cedarline.search.dependency.Inputs;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.IndexedFields;
+import io.cedarline.shard.ShardReplica;
+import io.cedarline.shard.mutation.Fingerprint;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shard.mutation.OutcomeQuery;
 import io.cedarline.shard.state.Generations;
+import io.cedarline.shardhost.write.StoredOutcomes;
 import io.cedarline.writecoordination.DocumentCoordinator;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +57,13 @@ record TaskPlanner(
       new ShardRpc<>(
           "by_query.read_next_sequence", Lane.WRITE, Empty.CODEC, Codec.ofJson(Long.class));
 
+  private static final ShardRpc<String, Boolean> CHECK_KEY =
+      new ShardRpc<>(
+          "by_query.check_key",
+          Lane.WRITE,
+          Codec.ofJson(String.class),
+          Codec.ofJson(Boolean.class));
+
   /** Every checkpoint of the task repeats its plan. */
   private static final int MAX_EXPANSION_BYTES = 1 << 20;
 
@@ -61,6 +75,51 @@ record TaskPlanner(
         READ_NEXT_SEQUENCE,
         (replica, _) ->
             replica.awaitCommittedState().thenApply(_ -> replica.getFeedState().nextSequence()));
+    router.register(CHECK_KEY, TaskPlanner::isKeyExpired);
+  }
+
+  /** No document has an empty id, so the shard can only report its watermark. */
+  private static CompletableFuture<Boolean> isKeyExpired(ShardReplica replica, String keyText) {
+    return replica
+        .findOutcomes(
+            List.of(new OutcomeQuery("", new IdempotencyKey(keyText, 0, false), Fingerprint.NONE)))
+        .thenApply(outcomes -> outcomes.getFirst().isPresent());
+  }
+
+  /**
+   * Fails with a 422 if a shard has forgotten keys of this date, as under a retention that was
+   * raised since. Below feature level 4, each write of the task checks that instead.
+   */
+  CompletableFuture<Void> checkKeyWatermarks(
+      @Nullable RequestKey key, ClusterState state, Deadline deadline) {
+    if (key == null
+        || state.featureLevel() < FeatureLevel.FOURTH
+        || new IdempotencyKey(key.text(), 0, false).findIssueTime().isEmpty()) {
+      return completedFuture(null);
+    }
+    return Futures.collectAll(
+            key.indexUuids().stream()
+                .map(
+                    uuid ->
+                        router.callLeaders(
+                            uuid,
+                            HashRange.ALL,
+                            CHECK_KEY,
+                            _ -> key.text(),
+                            deadline.getRemaining()))
+                .toList())
+        .thenAccept(
+            results -> {
+              if (results.stream().flatMap(List::stream).anyMatch(ShardResult::value)) {
+                throw createExpiredKeyError(key.text());
+              }
+            });
+  }
+
+  static CedarlineException createExpiredKeyError(String keyText) {
+    return new CedarlineException(
+        StoredOutcomes.KEY_EXPIRED,
+        "idempotency key [%s] is older than [index.idempotency.retention]".formatted(keyText));
   }
 
   /** Completes with a target for each index, without a pin. */

@@ -13,6 +13,7 @@ import io.cedarline.cluster.byquery.Requester;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.Credential;
 import io.cedarline.metadata.state.Task;
@@ -217,6 +218,27 @@ class ByQueryBoundsTest {
 
     assertThat(result.conflictCount()).isEqualTo(2);
     assertThat(result.changedCount()).isEqualTo(DOCUMENT_COUNT / 2 - 1);
+  }
+
+  @Test
+  void documentThatBeginsToMatchIsNoConflict() {
+    assertNoConflictAfterAnEditToMatch(false);
+  }
+
+  @Test
+  @KnownIssue(id = "K22", message = "conflict count")
+  void documentThatBeginsToMatchDoesNotAbortTheTask() {
+    assertNoConflictAfterAnEditToMatch(true);
+  }
+
+  private static void assertNoConflictAfterAnEditToMatch(boolean abortsOnConflict) {
+    ByQueryFixture fixture = createFixture();
+    fixture.abortsOnConflict = abortsOnConflict;
+    String taskId = fixture.startTask(BRAND);
+    fixture.index.write(formatId(21), "edit", "{'brand':'Acme Co'}");
+    fixture.refreshIndex();
+
+    assertThat(fixture.finishTask(taskId).conflictCount()).as("conflict count").isZero();
   }
 
   private static void writeVersion(ByQueryFixture fixture, long version) {

@@ -96,6 +96,12 @@ final class ByQueryFixture {
 
   /** Returns a task that has written one batch, and waits for its throttle. */
   String startTask(String query) {
+    String taskId = submitTask(query);
+    cluster.runFor(Duration.ofSeconds(2));
+    return taskId;
+  }
+
+  String submitTask(String query) {
     ByQueryRequest request =
         new ByQueryRequest(
             expression,
@@ -107,19 +113,16 @@ final class ByQueryFixture {
             true,
             0.001,
             key);
-    String taskId =
-        cluster
-            .await(
-                getProcess()
-                    .getByQuery()
-                    .startTask(
-                        request,
-                        state -> IndexNames.resolveAll(state, expression, false),
-                        requester,
-                        TIMEOUT))
-            .id();
-    cluster.runFor(Duration.ofSeconds(2));
-    return taskId;
+    return cluster
+        .await(
+            getProcess()
+                .getByQuery()
+                .startTask(
+                    request,
+                    state -> IndexNames.resolveAll(state, expression, false),
+                    requester,
+                    TIMEOUT))
+        .id();
   }
 
   ByQueryState getState(String taskId) {

@@ -46,13 +46,26 @@ public record ByQueryState(
    *
    * @param indexUuids the task's indices
    * @param originalUuids their {@link IndexMetadata#findOriginalUuid}
+   * @param ageMillis the monotonic time that has certainly passed since the end; 0 below feature
+   *     level 4
    */
   public record RequestKey(
       String text,
       List<UUID> indexUuids,
       List<UUID> originalUuids,
       String requestDigest,
-      long retentionMillis) {}
+      long retentionMillis,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageMillis) {
+    public RequestKey withRetention(long newRetentionMillis) {
+      return new RequestKey(
+          text, indexUuids, originalUuids, requestDigest, newRetentionMillis, ageMillis);
+    }
+
+    public RequestKey withAge(long newAgeMillis) {
+      return new RequestKey(
+          text, indexUuids, originalUuids, requestDigest, retentionMillis, newAgeMillis);
+    }
+  }
 
   /**
    * What the client asked for.
@@ -275,6 +288,11 @@ public record ByQueryState(
         plan,
         next,
         scan);
+  }
+
+  public ByQueryState withRequestKey(RequestKey newKey) {
+    return new ByQueryState(
+        newKey, totalCount, documentsPerSecond, cancelled, result, plan, checkpoint, scan);
   }
 
   public ByQueryState withPlan(Plan newPlan) {

@@ -185,13 +185,19 @@ public final class ClusterStateBuilder {
     List<Task> dropped =
         tasks.values().stream()
             .filter(each -> each.isCompleted() && !each.id().equals(task.id()))
-            .filter(each -> !each.answersRetries(task.startMillis()))
+            .filter(each -> !each.isRetained(task.startMillis(), featureLevel))
             .sorted(
                 Comparator.comparingLong((Task each) -> Objects.requireNonNull(each.endMillis()))
                     .reversed())
             .skip(MAX_COMPLETED_TASK_COUNT - 1)
             .toList();
     dropped.forEach(each -> tasks.remove(each.id()));
+    return this;
+  }
+
+  /** Updates a stored task without completing it, so it drops no other. */
+  public ClusterStateBuilder replaceTask(Task task) {
+    tasks.replace(task.id(), task);
     return this;
   }
 

@@ -9,20 +9,23 @@ import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.Failure;
 import io.cedarline.metadata.state.ByQueryState.Pin;
 import io.cedarline.metadata.state.ByQueryState.Plan;
+import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ByQueryState.Result;
 import io.cedarline.metadata.state.ByQueryState.Target;
 import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.ClusterStateBuilder;
 import io.cedarline.metadata.state.Credential;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.Task;
 import io.cedarline.search.dependency.Dependency;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.IndexedFields;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps the matches of running by-query tasks constant while definitions change, and stops a task
- * with its credential. The metadata leader applies it to the result of every command.
+ * Adapts by-query tasks to changes of definitions and credentials, or refuses the change. The
+ * metadata leader applies it to the result of every command.
  *
  * @param isRequested false for dynamic mappings and the steps of a rollover, which are never
  *     refused
@@ -31,20 +34,64 @@ public record ByQueryGuard(ClusterState previous, ClusterState next, boolean isR
 
   /** Returns {@code next} with updated tasks, or throws a 409 if a task cannot survive it. */
   public ClusterState protectTasks() {
-    ClusterState result = next;
+    boolean raisesRetention = raisesRetention();
+    List<Task> updatedTasks = new ArrayList<>();
     for (Task task : next.tasks().values()) {
       ByQueryState state = task.byQuery();
-      Plan plan = state == null ? null : state.plan();
-      if (state != null && plan != null) {
-        List<Target> targets =
-            plan.targets().stream().map(target -> protectTarget(task, plan, target)).toList();
-        ByQueryState updated = stopIfRevoked(task, state.withPlan(plan.withTargets(targets)), plan);
+      if (state != null) {
+        ByQueryState updated = protectPlan(task, raisesRetention ? extendRetention(state) : state);
         if (!updated.equals(state)) {
-          result = result.toBuilder().putTask(task.withByQuery(updated)).build();
+          updatedTasks.add(task.withByQuery(updated));
         }
       }
     }
-    return result;
+    if (updatedTasks.isEmpty()) {
+      return next;
+    }
+    ClusterStateBuilder builder = next.toBuilder();
+    updatedTasks.forEach(builder::replaceTask);
+    return builder.build();
+  }
+
+  private boolean raisesRetention() {
+    return next.indices().values().stream()
+        .anyMatch(
+            index -> {
+              IndexMetadata before = previous.indices().get(index.name());
+              return before != null
+                  && !before.definition().settingsJson().equals(index.definition().settingsJson())
+                  && getRetentionMillis(index) > getRetentionMillis(before);
+            });
+  }
+
+  private static long getRetentionMillis(IndexMetadata index) {
+    return IndexSchema.of(index.definition()).getSettings().getIdempotencyRetention().toMillis();
+  }
+
+  /** A key is accepted by the current retention, so its task must be kept for as long. */
+  private ByQueryState extendRetention(ByQueryState state) {
+    RequestKey key = state.requestKey();
+    if (key == null) {
+      return state;
+    }
+    long retentionMillis =
+        key.indexUuids().stream()
+            .flatMap(uuid -> next.findIndex(uuid).stream())
+            .mapToLong(ByQueryGuard::getRetentionMillis)
+            .min()
+            .orElse(0);
+    return state.withRequestKey(
+        key.withRetention(Math.max(retentionMillis, key.retentionMillis())));
+  }
+
+  private ByQueryState protectPlan(Task task, ByQueryState state) {
+    Plan plan = state.plan();
+    if (plan == null) {
+      return state;
+    }
+    List<Target> targets =
+        plan.targets().stream().map(target -> protectTarget(task, plan, target)).toList();
+    return stopIfRevoked(task, state.withPlan(plan.withTargets(targets)), plan);
   }
 
   private ByQueryState stopIfRevoked(Task task, ByQueryState state, Plan plan) {

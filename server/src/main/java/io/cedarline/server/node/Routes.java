@@ -69,7 +69,7 @@ final class Routes {
     new ReadinessRoutes(node).register(router);
     new CatRoutes(config.clusterName(), node.getHealth()).register(router);
     new CatAliasRoutes(node.getMetadata()).register(router);
-    new SearchRoutes(node.getSearch(), clock).register(router);
+    new SearchRoutes(node.getSearch(), node.getClusterClock()).register(router);
     new TermStatisticsRoutes(node.getMetadata(), node.getSearch()).register(router);
     new PointInTimeRoutes(node.getSearch().getPointsInTime()).register(router);
     SinkEncryption sinkEncryption =

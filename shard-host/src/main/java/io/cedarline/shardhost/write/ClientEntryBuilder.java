@@ -244,7 +244,7 @@ final class ClientEntryBuilder {
     if (refusal.isPresent()) {
       return refusal.get();
     }
-    WriteOutcome outcome = evaluate(documentKey, mutation, request);
+    WriteOutcome outcome = checkTaskConflict(mutation, evaluate(documentKey, mutation, request));
     if (!(outcome instanceof WriteOutcome.Saved)) {
       byteCount += (long) mutation.operation().getBodyByteCount() + getCurrentSourceLength();
     }
@@ -273,6 +273,18 @@ final class ClientEntryBuilder {
                   .formatted(resolution.stateVersion(), state.shardId(), state.fenceVersion())));
     }
     return Optional.empty();
+  }
+
+  /** Once its outcome may be forgotten, a task cannot tell its own write from another. */
+  private WriteOutcome checkTaskConflict(ClientMutation mutation, WriteOutcome outcome) {
+    return mutation.precondition() instanceof Precondition.TaskMatch(long sequence)
+            && mutation.key().generated()
+            && state.retention().isBelowWatermark(mutation.key())
+            && outcome instanceof WriteOutcome.Failed
+            && !(currentValue instanceof StoredValue.Live live
+                && live.document().sequence() == sequence)
+        ? StoredOutcomes.FORGOTTEN_TASK_WRITE
+        : outcome;
   }
 
   private Optional<WriteOutcome> checkKeyAge(ClientMutation mutation) {

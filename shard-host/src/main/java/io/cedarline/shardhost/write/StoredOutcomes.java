@@ -36,6 +36,12 @@ public final class StoredOutcomes {
 
   public static final ErrorType KEY_REUSED = new ErrorType(422, "idempotency_key_reused_exception");
 
+  public static final WriteOutcome.Failed FORGOTTEN_TASK_WRITE =
+      new WriteOutcome.Failed(
+          ErrorType.NON_RETRYABLE_OUTCOME_UNKNOWN,
+          "the document has changed, possibly by this task, which was interrupted for"
+              + " longer than its outcomes are kept");
+
   private StoredOutcomes() {}
 
   /**

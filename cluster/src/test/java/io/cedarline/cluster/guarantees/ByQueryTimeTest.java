@@ -1,0 +1,162 @@
+package io.cedarline.cluster.guarantees;
+
+import static io.cedarline.cluster.guarantees.ByQueryFixture.BATCH_SIZE;
+import static io.cedarline.cluster.guarantees.ByQueryFixture.formatId;
+import static io.cedarline.cluster.guarantees.ByQueryFixture.parseQuotedJson;
+import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
+import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarline.cluster.simulation.SimulatedCluster;
+import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.KnownIssue;
+import io.cedarline.metadata.state.ByQueryState;
+import io.cedarline.shard.mutation.IdempotencyKey;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Neither a wrong clock nor the passing of time changes what a by-query task does. */
+class ByQueryTimeTest {
+  private static final int DOCUMENT_COUNT = 12;
+  private static final String ALL = "{'match_all':{}}";
+
+  private static ByQueryFixture createFixture(int nodeCount, String retention) {
+    ByQueryFixture fixture =
+        new ByQueryFixture(
+            SimulatedCluster.start(1, nodeCount),
+            "{'settings':{'number_of_shards':1,'idempotency.retention':'%s'},'mappings':{'properties':{'ends_at':{'type':'date'}}}}"
+                .formatted(retention));
+    long nowMillis = fixture.getProcess().getClusterClock().getEpochMillis();
+    fixture.saveDocuments(
+        DOCUMENT_COUNT,
+        i -> "{'ends_at':%d}".formatted(nowMillis + Duration.ofDays(i < 6 ? -1 : 1).toMillis()));
+    return fixture;
+  }
+
+  private static String generateDatedKey(ByQueryFixture fixture) {
+    long nowMillis = fixture.getProcess().getClusterClock().getEpochMillis();
+    return IdempotencyKey.generate(nowMillis, fixture.cluster.getScheduler().createRandom()).text();
+  }
+
+  private static void raiseRetention(ByQueryFixture fixture) {
+    fixture.cluster.await(
+        fixture
+            .getProcess()
+            .getIndices()
+            .updateSettings(INDEX, parseQuotedJson("{'idempotency.retention':'7d'}"), TIMEOUT));
+  }
+
+  /** Completes more tasks than the cluster state keeps without a key. */
+  private static void runOtherTasks(ByQueryFixture fixture) {
+    String key = fixture.key;
+    fixture.key = null;
+    for (int i = 0; i < 201; i++) {
+      String taskId = fixture.submitTask("{'match_none':{}}");
+      fixture.cluster.awaitState(state -> state.tasks().get(taskId).isCompleted());
+    }
+    fixture.key = key;
+  }
+
+  @Test
+  void oneFastClockDoesNotDecideNow() {
+    ByQueryFixture fixture = createFixture(3, "24h");
+    fixture.key = generateDatedKey(fixture);
+    fixture.cluster.getNodes().stream()
+        .filter(node -> node.getProcess().equals(fixture.getProcess()))
+        .forEach(node -> node.getRuntime().shiftWallClock(Duration.ofDays(2)));
+    fixture.cluster.runFor(Duration.ofSeconds(5));
+
+    String taskId = fixture.startTask("{'range':{'ends_at':{'lt':'now'}}}");
+
+    assertThat(fixture.finishTask(taskId).changedCount()).isEqualTo(6);
+  }
+
+  @Test
+  void raisedRetentionKeepsACompletedTask() {
+    ByQueryFixture fixture = createFixture(1, "10s");
+    fixture.key = "key";
+    String taskId = fixture.startTask(ALL);
+    fixture.finishTask(taskId);
+    raiseRetention(fixture);
+    fixture.cluster.runFor(Duration.ofMinutes(1));
+
+    runOtherTasks(fixture);
+
+    assertThat(fixture.startTask(ALL)).isEqualTo(taskId);
+  }
+
+  @Test
+  void clockStepKeepsACompletedTask() {
+    ByQueryFixture fixture = createFixture(1, "24h");
+    fixture.key = "key";
+    String taskId = fixture.startTask(ALL);
+    fixture.finishTask(taskId);
+    fixture.cluster.getNode(0).getRuntime().shiftWallClock(Duration.ofDays(2));
+
+    runOtherTasks(fixture);
+
+    assertThat(fixture.startTask(ALL)).isEqualTo(taskId);
+  }
+
+  @Test
+  void forgottenKeyStaysRefusedAfterTheRetentionIsRaised() {
+    ByQueryFixture fixture = createFixture(1, "10s");
+    fixture.key = generateDatedKey(fixture);
+    String taskId = fixture.startTask(ALL);
+    fixture.finishTask(taskId);
+    fixture.cluster.runFor(Duration.ofMinutes(2));
+    fixture.index.write("new", "new", "{}");
+    runOtherTasks(fixture);
+    assertThat(fixture.cluster.getState().tasks()).doesNotContainKey(taskId);
+
+    raiseRetention(fixture);
+
+    assertThatThrownBy(() -> fixture.startTask(ALL)).hasMessageContaining("is older than");
+  }
+
+  @Test
+  void conflictAfterALongOutageDoesNotEndTheTask() {
+    ByQueryFixture fixture = createFixture(1, "24h");
+    SimulatedCluster cluster = fixture.cluster;
+    fixture.abortsOnConflict = false;
+    String taskId = fixture.startTask(ALL);
+    fixture.index.write(formatId(BATCH_SIZE), "edit", "{}");
+    cluster.await(fixture.getProcess().getByQuery().rethrottleTask(taskId, -1, TIMEOUT));
+    cluster.awaitState(_ -> !fixture.getState(taskId).checkpoint().batch().isEmpty());
+    SimulatedNode node = cluster.getNode(0);
+    node.losePower();
+    cluster.runFor(Duration.ofHours(1));
+    node.start();
+    cluster.awaitStartup();
+
+    ByQueryState.Result result = fixture.finishTask(taskId);
+
+    assertThat(result.failures()).isEmpty();
+    assertThat(result.changedCount()).isEqualTo(DOCUMENT_COUNT - 1);
+  }
+
+  @Test
+  @KnownIssue(id = "K23", message = "longer than its outcomes are kept")
+  void batchWithoutAKeySurvivesALongOutageOfOneShard() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    ByQueryFixture fixture =
+        new ByQueryFixture(cluster, "{'settings':{'number_of_shards':3,'number_of_replicas':0}}");
+    fixture.saveDocuments(DOCUMENT_COUNT, _ -> "{}");
+    String taskId = fixture.startTask(ALL);
+    SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
+    SimulatedNode follower =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    leader.getProcess().getByQuery().rethrottleTask(taskId, -1, TIMEOUT);
+    cluster.awaitState(_ -> !fixture.getState(taskId).checkpoint().batch().isEmpty());
+    follower.kill();
+    cluster.runFor(Duration.ofMinutes(12));
+    leader.kill();
+    leader.start();
+    follower.start();
+    cluster.awaitStartup();
+
+    assertThat(fixture.finishTask(taskId).failures()).isEmpty();
+  }
+}
