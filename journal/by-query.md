@@ -23,7 +23,7 @@ Only the last was built. The others were rejected by reasoning, and have no numb
 
 - A precondition from a live page does not suffice: it would accept an edit made between the request and that page. The start
   therefore reads each shard's next sequence number. Children of a split continue it, so it stays a valid bound.
-- Without a snapshot, a document that stopped matching is not counted as a conflict, and one that began to match is. Neither is changed.
+- Without a snapshot, a document that stopped matching is not counted as a conflict, and one that began to match is. Neither is changed. [A later change](by-query-pins.md) corrects the counts.
 - Fingerprints omit the precondition. After a restore, a retry finds other sequence numbers, and must still meet its outcomes.
 - A request without a key uses a generated key for each batch, because its events must have none. Those outcomes last ten minutes.
   After a longer outage the task cannot tell its own write from an edit, and says so. That path has no test.
