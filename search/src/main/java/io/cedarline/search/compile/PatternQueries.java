@@ -93,7 +93,8 @@ final class PatternQueries {
     FuzzyQuery query =
         new FuzzyQuery(
             new Term(field.getName(), requireStringField(field, "fuzzy").normalize(text)),
-            fuzziness.computeMaxEdits(text),
+            // As in OpenSearch, an empty text matches only the empty term.
+            text.isEmpty() ? 0 : fuzziness.computeMaxEdits(text),
             fuzziness.prefixLength(),
             fuzziness.maxExpansions(),
             fuzziness.transpositions(),

@@ -8,6 +8,7 @@ import io.cedarline.search.mapping.DateFieldType;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.GeoPoint;
 import io.cedarline.search.mapping.GeoPointFieldType;
+import io.cedarline.search.mapping.IpFieldType;
 import io.cedarline.search.mapping.KeywordFieldType;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.NumberFieldType;
@@ -74,8 +75,11 @@ final class ScoreSources {
     }
     field.requireDocValues();
     RandomFunction random = new RandomFunction(field.getName(), salt);
-    if (!(field instanceof KeywordFieldType)) {
+    if (field instanceof NumericFieldType || field instanceof GeoPointFieldType) {
       return random;
+    }
+    if (!(field instanceof KeywordFieldType || field instanceof IpFieldType)) {
+      throw CompileContext.createTypeError(field, "[random_score]");
     }
     return reader -> {
       SortedSetDocValues values = DocValues.getSortedSet(reader, field.getName());

@@ -9,7 +9,6 @@ import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.ConstantScoreQuery;
-import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +71,7 @@ public abstract sealed class FieldType
   public final Query createExistsQuery() {
     return needsFieldNameTerm()
         ? new ConstantScoreQuery(new TermQuery(new Term(MetadataFields.FIELD_NAMES, name)))
-        : new FieldExistsQuery(name);
+        : StableQueries.createExistsQuery(name);
   }
 
   /** Returns whether Lucene keeps nothing else that shows which documents have this field. */
@@ -97,7 +96,9 @@ public abstract sealed class FieldType
 
   /** Attaches {@code predicate}, which is equivalent to {@code query}, if there are doc values. */
   final Query addPredicate(Query query, ValuePredicate predicate) {
-    return hasDocValues ? new ColumnQuery(name, predicate, query) : query;
+    return hasDocValues
+        ? new ColumnQuery(name, predicate, query)
+        : StableQueries.replacePointRanges(query);
   }
 
   /** Returns whether queries can use the field's index or, slowly, its doc values. */

@@ -120,7 +120,7 @@ public final class IpFieldType extends FieldType {
   private Query createQuery(InetAddress first, InetAddress last) {
     requireSearchable();
     return isIndexed()
-        ? InetAddressPoint.newRangeQuery(getName(), first, last)
+        ? StableQueries.replacePointRanges(InetAddressPoint.newRangeQuery(getName(), first, last))
         : SortedSetDocValuesField.newSlowRangeQuery(
             getName(), encode(first), encode(last), true, true);
   }

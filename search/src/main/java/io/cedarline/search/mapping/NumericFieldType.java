@@ -114,9 +114,9 @@ public abstract sealed class NumericFieldType extends FieldType
 
   Query createIndexRangeQuery(EncodedRange range) {
     Query query = LongPoint.newRangeQuery(getName(), range.minimum(), range.maximum());
-    return hasDocValues()
-        ? addPredicate(new IndexOrDocValuesQuery(query, createDocValuesQuery(range)), range)
-        : query;
+    return addPredicate(
+        hasDocValues() ? new IndexOrDocValuesQuery(query, createDocValuesQuery(range)) : query,
+        range);
   }
 
   Query createIndexSetQuery(long[] encoded) {

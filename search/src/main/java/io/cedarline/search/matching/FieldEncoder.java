@@ -47,15 +47,23 @@ final class FieldEncoder {
     if (type.indexOptions() == IndexOptions.NONE) {
       return;
     }
+    hasNorms = !type.omitNorms();
+    boolean hasFrequencies = type.indexOptions() != IndexOptions.DOCS;
     if (type.tokenized()) {
-      hasNorms = !type.omitNorms();
-      addTokens(field, type.indexOptions() != IndexOptions.DOCS);
+      addTokens(field, hasFrequencies);
     } else {
-      frequencies.put(
+      addTerm(
           Objects.requireNonNullElseGet(
               field.binaryValue(), () -> new BytesRef(field.stringValue())),
-          1);
+          hasFrequencies);
+      fieldLength++;
     }
+    // Lucene's length of a field without frequencies is its number of distinct terms.
+    fieldLength = hasFrequencies ? fieldLength : frequencies.size();
+  }
+
+  private void addTerm(BytesRef term, boolean hasFrequencies) {
+    frequencies.merge(term, 1, hasFrequencies ? Integer::sum : Integer::max);
   }
 
   private void addTokens(IndexableField field, boolean hasFrequencies) {
@@ -64,14 +72,9 @@ final class FieldEncoder {
       PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
       stream.reset();
       while (stream.incrementToken()) {
-        frequencies.merge(
-            BytesRef.deepCopyOf(term.getBytesRef()),
-            1,
-            hasFrequencies ? Integer::sum : Integer::max);
+        addTerm(BytesRef.deepCopyOf(term.getBytesRef()), hasFrequencies);
         fieldLength += increment.getPositionIncrement() > 0 ? 1 : 0;
       }
-      // Lucene's length of a field without frequencies is its number of distinct terms.
-      fieldLength = hasFrequencies ? fieldLength : frequencies.size();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
