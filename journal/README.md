@@ -42,6 +42,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [edit-batching](edit-batching.md) | Batching edits at the production rate |
 | [events-on-local-processes](events-on-local-processes.md) | Faults and bulk jobs on local processes |
 | [expansion-limit-per-node](expansion-limit-per-node.md) | The expansion limit applies to a node |
+| [expansions-per-shard](expansions-per-shard.md) | Each shard expands its own terms |
 | [expected-failures](expected-failures.md) | Tests that are expected to fail |
 | [expiry-and-repair](expiry-and-repair.md) | Expiry candidates come from the search index; the leader repairs itself |
 | [facets-at-scale](facets-at-scale.md) | Facets at 25 million listings |

@@ -1,6 +1,6 @@
 # The expansion limit applies to a node
 
-**Open: fuzzy and phrase-prefix searches return fewer hits than OpenSearch with the same number of shards.**
+**Release 0.4.0 returned fewer fuzzy and phrase-prefix hits than OpenSearch with the same number of shards. [Each shard now has its own expansions](expansions-per-shard.md).**
 
 ## Problem
 
@@ -29,7 +29,7 @@ The phrase prefixes that differ at 1,000 probably have more than 1,000 terms.
 
 ## Options
 
-None has been built or measured.
+The first was built later. None had been measured when this was written.
 
 | Option | Expected effect |
 |---|---|

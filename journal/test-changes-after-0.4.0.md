@@ -38,3 +38,4 @@
 | `UpdateScriptTest`, `a -= 0.5` | Expects 19.5 for 20, instead of 19. | The former value was the bug suspects-12. |
 | `WriteOrderTest`, two aliases | No longer allows a 503, and has one more order. | It is stricter. |
 | `ShardCluster` | Gives a shard the cluster clock's time, instead of a `ConfirmedClock`, and no cluster definitions. | Its tests change no clock; `ClockErrorTest` and `ExpirySafetyTest` use the real parts. |
+| `StatisticsEpochTest` | `fetchScores` calls a new helper, which a new test shares. | The steps and assertions are the same. |

@@ -1,9 +1,13 @@
 package io.cedarline.distributedsearch;
 
-import io.cedarline.search.matching.SearchCompiler;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.search.dependency.Dependency;
+import io.cedarline.search.dependency.RequestDependencies;
+import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.statistics.StatisticsEpoch;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,25 +21,32 @@ final class CachedResult {
    * What a result depends on besides its key and the documents. A search with other inputs replaces
    * the entry.
    *
-   * @param statisticsEpochId a sum over the indices, and none unless {@code isScored}
+   * @param statisticsEpochId a sum over the indices, and none unless {@code readsStatistics}
    */
   record Inputs(
-      boolean isScored, long statisticsEpochId, long clockPeriodMillis, long clockPeriodNumber) {
-    static Inputs of(SearchRequest request) {
-      return of(
-          SearchCompiler.hasScoredHits(request), request.clockPeriodMillis(), request.encode());
+      boolean readsStatistics,
+      long statisticsEpochId,
+      long clockPeriodMillis,
+      long clockPeriodNumber) {
+    static Inputs of(SearchRequest request, List<IndexDefinition> indices) {
+      boolean readsStatistics =
+          indices.stream()
+              .map(
+                  index -> RequestDependencies.estimateDependencies(request, IndexSchema.of(index)))
+              .anyMatch(dependencies -> dependencies.contains(Dependency.TERM_STATISTICS));
+      return of(readsStatistics, request.clockPeriodMillis(), request.encode());
     }
 
     private static Inputs of(
-        boolean isScored, long clockPeriodMillis, SearchRequest.Encoded search) {
+        boolean readsStatistics, long clockPeriodMillis, SearchRequest.Encoded search) {
       long epochId = StatisticsEpoch.NO_ID;
-      if (isScored) {
+      if (readsStatistics) {
         for (long id : search.statisticsEpochIds().values()) {
           epochId += id;
         }
       }
       return new Inputs(
-          isScored,
+          readsStatistics,
           epochId,
           clockPeriodMillis,
           Math.floorDiv(search.nowMillis(), clockPeriodMillis));
@@ -43,7 +54,7 @@ final class CachedResult {
 
     /** {@code search} has the same body, and so need not be parsed. */
     boolean holdFor(SearchRequest.Encoded search) {
-      return equals(of(isScored, clockPeriodMillis, search));
+      return equals(of(readsStatistics, clockPeriodMillis, search));
     }
   }
 

@@ -139,7 +139,12 @@ final class MaintainedIndex implements ChangeStream.Listener {
     shardCount = context.metadata().getState().getRoutes(index.uuid()).size();
     ReplicaSelector selector =
         new ReplicaSelector(
-            context.transport().getLocalNode(), "_local", first.request(), 0, first.client());
+            context.transport().getLocalNode(),
+            "_local",
+            first.request(),
+            /* dependsOnRow= */ false,
+            0,
+            first.client());
     stream = new ChangeStream(context, index, selector, first.logIndexes(), lease, this);
   }
 

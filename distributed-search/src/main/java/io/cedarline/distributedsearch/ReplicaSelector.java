@@ -5,12 +5,15 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.distributedsearch.ReplicaPlanner.Candidate;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.NodeMetadata;
 import io.cedarline.metadata.state.ShardRoute;
 import io.cedarline.raft.Membership;
-import io.cedarline.search.query.TermExpansions;
+import io.cedarline.search.dependency.Dependency;
+import io.cedarline.search.dependency.RequestDependencies;
+import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.request.SearchRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,15 +83,14 @@ final class ReplicaSelector {
   private final double toleranceFactor;
 
   /**
-   * Without an epoch of term statistics, scores depend on the replica, so by default a search that
-   * sorts by score is routed by its query: every coordinator then reads each of its pages from the
-   * same row. Any other search has the same order on every replica, and uses the coordinator's own
-   * row.
+   * By default a search that {@link #dependsOnRow} is routed by its query: every coordinator then
+   * reads each of its pages from the same row. Any other search uses the coordinator's own row.
    */
   ReplicaSelector(
       NodeId localNode,
       @Nullable String preference,
       SearchRequest request,
+      boolean dependsOnRow,
       long searchId,
       SearchClient client) {
     boolean local = "_local".equals(preference);
@@ -97,12 +100,6 @@ final class ReplicaSelector {
           "[preference] value [%s] is not supported; use [_local] or a custom string"
               .formatted(preference));
     }
-    boolean dependsOnRow =
-        request.size() > 0
-            && request.findScoreClause() >= 0
-            && (request.statisticsEpochIds().isEmpty()
-                || request.rescore() != null
-                || TermExpansions.mayAffectScores(request.query()));
     this.preferredNode = local || (preference == null && !dependsOnRow) ? localNode : null;
     this.rowSeed = preference == null || local ? request.queryHash() : preference.hashCode();
     this.client = client;
@@ -124,6 +121,29 @@ final class ReplicaSelector {
     selectsOwner = true;
     acceptsAnyReplica = false;
     toleranceFactor = OWNER_TOLERANCE_FACTOR;
+  }
+
+  /**
+   * Returns whether rows may give different results. Term expansions belong to a shard, but differ
+   * while only some replicas have split it, and on a node of release 0.4.0.
+   */
+  static boolean dependsOnRow(SearchRequest request, IndexDefinition index) {
+    boolean hasEpoch = request.statisticsEpochIds().containsKey(index.uuid());
+    // A sort by score may read a text field that is not in this node's mappings yet.
+    if (!hasEpoch && request.size() > 0 && request.findScoreClause() >= 0) {
+      return true;
+    }
+    RequestDependencies dependencies =
+        RequestDependencies.estimateDependencies(request, IndexSchema.of(index));
+    return Stream.of(Dependency.values())
+        .filter(dependencies::contains)
+        .anyMatch(
+            dependency ->
+                switch (dependency) {
+                  case RANKING, TERM_EXPANSIONS -> true;
+                  case TERM_STATISTICS -> !hasEpoch;
+                  case NON_MATCHING_DOCUMENTS, SEARCH_ANALYSIS, FIELD_SET -> false;
+                });
   }
 
   /** Returns a selector that chooses the same node for this search on every coordinator. */

@@ -229,7 +229,7 @@ final class ResultCache {
         versionSum += index.version();
       }
       definitionVersion = versionSum;
-      inputs = CachedResult.Inputs.of(context.request());
+      inputs = CachedResult.Inputs.of(context.request(), indices);
       required =
           ResultLease.createRequirement(
               context.startNanos(), revocationCount, context.stateVersion());
@@ -329,7 +329,9 @@ final class ResultCache {
             context,
             SpareHits.extendPage(context.request(), response, result.answers),
             mergeLogIndexes(result.answers),
-            epochs.findEpoch(indices.getFirst(), inputs.statisticsEpochId()));
+            epochs.findEpoch(
+                indices.getFirst(),
+                context.request().getStatisticsEpochId(indices.getFirst().uuid())));
       }
       return entry;
     }

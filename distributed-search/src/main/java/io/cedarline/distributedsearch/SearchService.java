@@ -305,7 +305,9 @@ public final class SearchService {
             context -> {
               memory.reserve(JsonMemory.estimateTreeBytes(forwarded.search().json()));
               return dispatcher.serveSearch(
-                  context.withStateVersion(forwarded.stateVersion()), index);
+                  assignSelector(
+                      context.withStateVersion(forwarded.stateVersion()), List.of(index)),
+                  index);
             })
         .thenApply(response -> response.toReply(replies, forwarded.searchId()))
         .whenComplete((_, _) -> memory.close());
@@ -319,8 +321,10 @@ public final class SearchService {
       Runnable refusalListener,
       Function<SearchContext, CompletableFuture<T>> search) {
     long searchId = lastSearchId.incrementAndGet();
+    // It validates the preference. assignSelector replaces it once the indices are known.
     ReplicaSelector selector =
-        new ReplicaSelector(localNode, options.preference(), request, searchId, client);
+        new ReplicaSelector(
+            localNode, options.preference(), request, /* dependsOnRow= */ false, searchId, client);
     CedarlineException refusal = permits.acquirePermit();
     if (refusal != null) {
       counters.add(NodeCounter.SEARCHES_SHED, 1);
@@ -439,13 +443,22 @@ public final class SearchService {
   }
 
   private SearchContext assignEpochs(SearchContext context, List<IndexDefinition> indices) {
-    SearchRequest request = epochs.assignEpochs(context.request(), indices);
-    SearchContext assigned = context.withRequest(request);
-    return request.statisticsEpochIds().size() < indices.size()
-        ? assigned
-        : assigned.withSelector(
-            new ReplicaSelector(
-                localNode, context.options().preference(), request, context.searchId(), client));
+    return assignSelector(
+        context.withRequest(epochs.assignEpochs(context.request(), indices)), indices);
+  }
+
+  private SearchContext assignSelector(SearchContext context, List<IndexDefinition> indices) {
+    SearchRequest request = context.request();
+    boolean dependsOnRow =
+        indices.stream().anyMatch(index -> ReplicaSelector.dependsOnRow(request, index));
+    return context.withSelector(
+        new ReplicaSelector(
+            localNode,
+            context.options().preference(),
+            request,
+            dependsOnRow,
+            context.searchId(),
+            client));
   }
 
   private static CedarlineException createStateChangedError() {

@@ -47,7 +47,9 @@ record MatchScanner(SearchService search) {
         InternalOptions.ofProbe(new QueryPin(definition, List.of(), null).toJson()),
         response ->
             RangeExpansions.mergeParts(
-                response.aggregations().stream().map(RangeExpansions::decode).toList()));
+                response.aggregations().stream()
+                    .flatMap(bytes -> RangeExpansions.decodeParts(bytes).stream())
+                    .toList()));
   }
 
   /** {@code plan} and {@code target} must be those of {@code state}. */

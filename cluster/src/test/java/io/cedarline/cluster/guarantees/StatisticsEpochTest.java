@@ -12,6 +12,7 @@ import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.security.Principal;
 import io.cedarline.distributedsearch.SearchOptions;
+import io.cedarline.distributedsearch.SearchResponse;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.metadata.state.ShardRoute;
@@ -76,19 +77,19 @@ class StatisticsEpochTest {
 
   private Map<String, Float> fetchScores(
       ClusterNode node, String body, @Nullable String preference) {
-    SearchRequest request =
-        SearchRequest.parse(SimulatedCluster.parseJson(("{" + body + "}").replace('\'', '"')), 0);
-    return cluster
-        .await(
-            node.getSearch()
-                .search(
-                    state -> IndexNames.resolveAll(state, INDEX, false),
-                    request,
-                    new SearchOptions(preference, false, false, () -> false),
-                    _ -> {}))
+    return runSearch(node, body, new SearchOptions(preference, false, false, () -> false))
         .hits()
         .stream()
         .collect(Collectors.toMap(hit -> hit.hit().id(), hit -> hit.hit().score()));
+  }
+
+  private SearchResponse runSearch(ClusterNode node, String body, SearchOptions options) {
+    SearchRequest request =
+        SearchRequest.parse(SimulatedCluster.parseJson(("{" + body + "}").replace('\'', '"')), 0);
+    return cluster.await(
+        node.getSearch()
+            .search(
+                state -> IndexNames.resolveAll(state, INDEX, false), request, options, _ -> {}));
   }
 
   private void runTask(CompletableFuture<Task> start) {
@@ -164,6 +165,24 @@ class StatisticsEpochTest {
     assertThat(fetchScoresOfManyQueries(5)).isEqualTo(mixedScores);
     cluster.await(cluster.getProcess(0).getSearch().getEpochPublisher().beginEpoch(getIndex()));
     assertThat(fetchScoresOfManyQueries(0)).doesNotContainAnyElementsOf(oldScores);
+  }
+
+  @Test
+  void aCachedTotalWithMinScoreEndsWithItsEpoch() {
+    createIndex("1h");
+    writeDocuments(0, 50);
+    awaitEpochId();
+    IntStream.range(50, 55).forEach(i -> writeDocument("d" + i, "{\"title\":\"rare\"}"));
+    cluster.runFor(Duration.ofSeconds(2));
+    ClusterNode node = cluster.getProcess(0);
+    String query = "'query':{'match':{'title':'rare'}}";
+    String body = query + ",'size':0,'min_score':" + fetchScores(node, query).get("d50");
+    SearchOptions cached = new SearchOptions(null, false, true, () -> false);
+    assertThat(runSearch(node, body, cached).matchCount()).isEqualTo(5);
+
+    cluster.await(node.getSearch().getEpochPublisher().beginEpoch(getIndex()));
+
+    assertThat(runSearch(node, body, cached).matchCount()).isZero();
   }
 
   private void setInterval(String interval) {

@@ -52,8 +52,8 @@ record FuzzyExpansion(List<BoostedTerm> terms, int documentFrequency) {
       while (terms.size() < maxTermCount && candidates.hasNext()) {
         Term term = new Term(query.getField(), candidates.next());
         FilterPlanner.ScoredTerm scored = planner.planScoredTerm(term);
-        // The dictionary also has terms of other shards, and of segments that are gone.
-        if (scored.filter().estimateCount() > 0) {
+        // The dictionary also has terms of other shards, and of deleted documents.
+        if (scored.filter().hasLiveDocument()) {
           terms.add(new BoostedTerm(term.bytes(), Math.max(0, entry.getKey())));
           documentFrequency = Math.max(documentFrequency, scorers.getDocumentFrequency(scored));
         }

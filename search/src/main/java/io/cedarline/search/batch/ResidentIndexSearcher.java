@@ -90,7 +90,22 @@ public final class ResidentIndexSearcher extends DeterministicSearcher
   @Override
   public Collection<BytesRef> expandPrefix(Term prefix, int maxCount) throws IOException {
     try {
-      return PrefixTerms.findTerms(view, prefix, maxCount);
+      if (!getIndexReader().hasDeletions()) {
+        return PrefixTerms.findTerms(view, prefix, maxCount);
+      }
+      // The cached lists include the terms of deleted documents, so they need some slack.
+      int candidateCount = (int) Math.min(2L * maxCount, Integer.MAX_VALUE);
+      Collection<BytesRef> candidates = PrefixTerms.findTerms(view, prefix, candidateCount);
+      List<BytesRef> live = new ArrayList<>();
+      for (BytesRef term : candidates) {
+        if (live.size() < maxCount
+            && filters.planScoredTerm(new Term(prefix.field(), term)).filter().hasLiveDocument()) {
+          live.add(term);
+        }
+      }
+      return live.size() == maxCount || candidates.size() < candidateCount
+          ? live
+          : PrefixExpander.readTerms(getIndexReader(), prefix, maxCount);
     } catch (NotResidentException _) {
       return PrefixExpander.readTerms(getIndexReader(), prefix, maxCount);
     }

@@ -44,6 +44,16 @@ final class SetFilter implements Filter {
     return set == null ? 0 : set.getCount();
   }
 
+  boolean hasLiveDocument() {
+    for (Segment segment : segments) {
+      DocumentSet set = sets.get(segment);
+      if (set != null && set.containsAny(segment.reader().getLiveDocs())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static long countAll(List<SetFilter> sets, Segment segment) {
     long count = 0;
     for (SetFilter set : sets) {

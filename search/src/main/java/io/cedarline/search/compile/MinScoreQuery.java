@@ -3,13 +3,11 @@ package io.cedarline.search.compile;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 
@@ -83,60 +81,27 @@ public final class MinScoreQuery extends ScoreWrapperQuery {
     return Objects.hash(innerQuery, minScore);
   }
 
-  private static final class MinScoreScorer extends Scorer {
+  private static final class MinScoreScorer extends FilteredScorer {
     /** Scoring costs more than most other checks, so a conjunction runs it last. */
     private static final float MATCH_COST = 1000;
 
-    private final Scorer inner;
-    private final TwoPhaseIterator matches;
+    private final float minScore;
     private float score;
 
     MinScoreScorer(Scorer inner, float minScore) {
-      this.inner = inner;
-      // A conjunction would unwrap a two-phase inner.iterator(), and could run its check last.
-      TwoPhaseIterator innerMatches = inner.twoPhaseIterator();
-      matches =
-          new TwoPhaseIterator(
-              innerMatches == null ? inner.iterator() : innerMatches.approximation()) {
-            @Override
-            public boolean matches() throws IOException {
-              if (innerMatches != null && !innerMatches.matches()) {
-                return false;
-              }
-              score = inner.score();
-              return score >= minScore;
-            }
-
-            @Override
-            public float matchCost() {
-              return MATCH_COST + (innerMatches == null ? 0 : innerMatches.matchCost());
-            }
-          };
+      super(inner, MATCH_COST);
+      this.minScore = minScore;
     }
 
     @Override
-    public int docID() {
-      return inner.docID();
-    }
-
-    @Override
-    public TwoPhaseIterator twoPhaseIterator() {
-      return matches;
-    }
-
-    @Override
-    public DocIdSetIterator iterator() {
-      return TwoPhaseIterator.asDocIdSetIterator(matches);
+    boolean acceptsMatch() throws IOException {
+      score = inner.score();
+      return score >= minScore;
     }
 
     @Override
     public float score() {
       return score;
-    }
-
-    @Override
-    public float getMaxScore(int upTo) {
-      return Float.POSITIVE_INFINITY;
     }
   }
 }

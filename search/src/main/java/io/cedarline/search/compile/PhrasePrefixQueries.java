@@ -13,7 +13,6 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.Query;
@@ -72,9 +71,6 @@ final class PhrasePrefixQueries {
     if (context.resolver() != null) {
       return context.resolver().resolveTerms(TermExpansion.ofPrefix(prefix, maxExpansions));
     }
-    IndexSearcher searcher = context.searcher();
-    return searcher instanceof PrefixExpander expander
-        ? expander.expandPrefix(prefix, maxExpansions)
-        : PrefixExpander.readTerms(searcher.getIndexReader(), prefix, maxExpansions);
+    return PrefixExpander.findTerms(context.searcher(), prefix, maxExpansions);
   }
 }

@@ -43,6 +43,9 @@ public final class QueryCompiler {
 
   /** Compiles {@code node} so that it matches only documents of the context's nesting level. */
   public Query compileRestricted(QueryNode node) {
+    if (context.searcher() instanceof PerShardSearcher shards) {
+      return shards.compilePerShard(context.level(), shard -> shard.compileRestricted(node));
+    }
     Query query = compile(node);
     NestedPaths paths = context.schema().getNestedPaths();
     if (paths.isEmpty() || new QueryLevels(paths, context.level()).isConfined(node)) {
@@ -56,6 +59,9 @@ public final class QueryCompiler {
 
   /** The result may also match documents of other nesting levels. */
   public Query compile(QueryNode node) {
+    if (context.searcher() instanceof PerShardSearcher shards) {
+      return shards.compilePerShard(context.level(), shard -> shard.compile(node));
+    }
     return context.budget().getAnalysisBudget().callMetered(() -> compileNode(node));
   }
 
@@ -199,6 +205,11 @@ public final class QueryCompiler {
   /** Returns the documents of {@code query} that score at least {@code minScore}. */
   public static Query applyMinScore(Query query, float minScore) {
     return new MinScoreQuery(query, minScore);
+  }
+
+  /** Lucene drops the boosts of a query that it counts, although a {@code min_score} needs them. */
+  public static Query retainBoosts(Query query) {
+    return MinScoreQuery.occursIn(query) ? applyMinScore(query, 0) : query;
   }
 
   static Query applyBoost(Query query, float boost) {

@@ -8,8 +8,12 @@ import io.cedarline.common.json.Json;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.query.QueryNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.PointValues;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
@@ -46,7 +50,7 @@ public record QueryPin(
   private Query compileRanges(CompileContext context, QueryNode node) {
     IndexSchema schema = IndexSchema.of(definition);
     BooleanQuery.Builder union = new BooleanQuery.Builder();
-    for (RangeExpansions part : expansions) {
+    for (RangeExpansions part : selectParts(context.searcher().getIndexReader())) {
       Query query = new QueryCompiler(context.withPin(schema, part.createResolver())).compile(node);
       if (expansions.size() == 1) {
         return query;
@@ -54,6 +58,26 @@ public record QueryPin(
       union.add(addFilter(query, createRangesQuery(part.ranges())), Occur.SHOULD);
     }
     return union.build();
+  }
+
+  /** Omits the parts of other shards, whose clauses would count towards the limit. */
+  private List<RangeExpansions> selectParts(IndexReader reader) {
+    try {
+      byte[] minimum = PointValues.getMinPackedValue(reader, MetadataFields.ROUTING_HASH);
+      if (minimum == null) {
+        return expansions.stream().limit(1).toList();
+      }
+      byte[] maximum = PointValues.getMaxPackedValue(reader, MetadataFields.ROUTING_HASH);
+      HashRange span =
+          new HashRange(
+              LongPoint.decodeDimension(minimum, 0), LongPoint.decodeDimension(maximum, 0) + 1);
+      return expansions.stream()
+          .filter(
+              part -> part.ranges().stream().anyMatch(range -> range.intersect(span).isPresent()))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Query createRangesQuery(List<HashRange> ranges) {

@@ -2,17 +2,17 @@ package io.cedarline.search.compile;
 
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.id.HashRange;
-import io.cedarline.search.mapping.IndexSchema;
-import io.cedarline.search.query.QueryNode;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -24,7 +24,7 @@ public record RangeExpansions(List<HashRange> ranges, List<Entry> entries) {
   public static final List<RangeExpansions> NONE =
       List.of(new RangeExpansions(List.of(HashRange.ALL), List.of()));
 
-  private static final Codec<RangeExpansions> CODEC = Codec.ofJson(RangeExpansions.class);
+  private static final Codec<RangeExpansions[]> CODEC = Codec.ofJson(RangeExpansions[].class);
 
   /** {@code encodedTerms} are in Base64, in the order of the terms. */
   public record Entry(TermExpansion expansion, List<String> encodedTerms) {
@@ -37,13 +37,14 @@ public record RangeExpansions(List<HashRange> ranges, List<Entry> entries) {
     }
   }
 
-  /** {@code reader} has the documents in {@code ranges}. */
+  /** {@code reader} has the documents of one shard, which are those in {@code range}. */
   public static RangeExpansions readExpansions(
-      QueryNode query, IndexSchema schema, IndexReader reader, List<HashRange> ranges) {
+      Set<TermExpansion> expansions, IndexReader reader, HashRange range) {
+    IndexSearcher searcher = new IndexSearcher(reader);
     return new RangeExpansions(
-        ranges,
-        TermExpansion.listExpansions(query, schema).stream()
-            .map(expansion -> Entry.of(expansion, expansion.readTerms(reader)))
+        List.of(range),
+        expansions.stream()
+            .map(expansion -> Entry.of(expansion, expansion.readTerms(searcher)))
             .toList());
   }
 
@@ -76,12 +77,12 @@ public record RangeExpansions(List<HashRange> ranges, List<Entry> entries) {
                 .toList()));
   }
 
-  public byte[] encode() {
-    return CODEC.encode(this);
+  public static byte[] encodeParts(List<RangeExpansions> parts) {
+    return CODEC.encode(parts.toArray(RangeExpansions[]::new));
   }
 
-  public static RangeExpansions decode(byte[] bytes) {
-    return CODEC.decode(bytes);
+  public static List<RangeExpansions> decodeParts(byte[] bytes) {
+    return List.of(CODEC.decode(bytes));
   }
 
   /** An expansion without an entry cannot affect the matches, and gets no terms. */

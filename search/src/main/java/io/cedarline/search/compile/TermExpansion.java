@@ -6,16 +6,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -65,12 +65,28 @@ public record TermExpansion(String field, String encodedTerm, int maxCount, @Nul
     return expansions;
   }
 
-  /** Returns the terms that a search of {@code reader} would use, in their order. */
-  Collection<BytesRef> readTerms(IndexReader reader) {
+  /**
+   * Returns false only if no part of the reader of {@code searcher} has a term that the expansions
+   * over the whole reader leave out.
+   */
+  public static boolean reachesLimit(Set<TermExpansion> expansions, IndexSearcher searcher) {
+    Map<TermExpansion, Integer> termCounts = new HashMap<>();
+    for (TermExpansion expansion : expansions) {
+      int termCount = expansion.readTerms(searcher).size();
+      if (termCounts.merge(expansion.computeLimitGroup(), termCount, Integer::sum)
+          >= expansion.maxCount) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the terms that {@code searcher} would use, in their order. */
+  Collection<BytesRef> readTerms(IndexSearcher searcher) {
     Term term = new Term(field, decodeTerm(encodedTerm));
     try {
       if (edits == null) {
-        return PrefixExpander.readTerms(reader, term, maxCount);
+        return PrefixExpander.findTerms(searcher, term, maxCount);
       }
       Set<Term> terms = new TreeSet<>();
       new FuzzyQuery(
@@ -79,8 +95,8 @@ public record TermExpansion(String field, String encodedTerm, int maxCount, @Nul
               edits.prefixLength,
               maxCount,
               edits.transpositions,
-              new MultiTermQuery.TopTermsBoostOnlyBooleanQueryRewrite(maxCount))
-          .rewrite(new IndexSearcher(reader))
+              new FuzzyRewrite(maxCount))
+          .rewrite(searcher)
           .visit(QueryVisitor.termCollector(terms));
       return terms.stream().map(Term::bytes).toList();
     } catch (IOException e) {

@@ -11,14 +11,18 @@ import io.cedarline.search.query.MatchOptions;
 import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.query.ScoreFunction;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Derives {@link QueryDependencies}. No switch here has a default, so a new type of query or score
  * function does not compile until it is classified.
+ *
+ * @param analyzesText if false, every clause that may expand terms counts as doing so
  */
-record QueryClassifier(IndexSchema schema) {
+record QueryClassifier(IndexSchema schema, boolean analyzesText) {
   QueryDependencies classifyNode(QueryNode node) {
     return switch (node) {
       case QueryNode.MatchAll _, QueryNode.MatchNone _, QueryNode.ScoredIds _ ->
@@ -249,21 +253,24 @@ record QueryClassifier(IndexSchema schema) {
     return result;
   }
 
+  /** Only analysis can tell whether {@code leaf} expands terms, so this compiles it. */
   private QueryDependencies addExpansions(QueryNode leaf, QueryDependencies result) {
-    if (expandsTerms(leaf)) {
-      result.matches().dependencies().add(Dependency.TERM_EXPANSIONS);
-      result.scores().dependencies().add(Dependency.TERM_EXPANSIONS);
+    Set<TermExpansion> expansions = analyzesText ? tryListExpansions(leaf) : null;
+    if (expansions == null || !expansions.isEmpty()) {
+      for (Inputs part : List.of(result.matches(), result.scores())) {
+        part.dependencies().add(Dependency.TERM_EXPANSIONS);
+        part.expansions().addAll(Objects.requireNonNullElse(expansions, Set.of()));
+      }
     }
     return result;
   }
 
-  /** Only analysis can tell, so this compiles {@code leaf}. */
-  private boolean expandsTerms(QueryNode leaf) {
+  private @Nullable Set<TermExpansion> tryListExpansions(QueryNode leaf) {
     try {
-      return !TermExpansion.listExpansions(leaf, schema).isEmpty();
+      return TermExpansion.listExpansions(leaf, schema);
     } catch (CedarlineException _) {
       // The nodes report the error, unless they have a later schema under which it is valid.
-      return true;
+      return null;
     }
   }
 }

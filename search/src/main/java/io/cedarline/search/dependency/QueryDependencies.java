@@ -12,7 +12,7 @@ import io.cedarline.search.query.QueryNode;
  */
 public record QueryDependencies(Inputs matches, Inputs scores, Inputs innerHits) {
   public static QueryDependencies classifyQuery(QueryNode query, IndexSchema schema) {
-    return new QueryClassifier(schema).classifyNode(query);
+    return new QueryClassifier(schema, /* analyzesText= */ true).classifyNode(query);
   }
 
   static QueryDependencies createEmpty() {

@@ -28,7 +28,18 @@ public record RequestDependencies(
     Inputs matches, Inputs order, Inputs aggregations, Inputs details) {
 
   public static RequestDependencies classifyRequest(SearchRequest request, IndexSchema schema) {
-    return new Classifier(schema, request).classifyRequest();
+    return new Classifier(new QueryClassifier(schema, /* analyzesText= */ true), request)
+        .classifyRequest();
+  }
+
+  /**
+   * As {@link #classifyRequest}, but analyzes no text, so an I/O thread may call it. The result may
+   * name {@link Dependency#TERM_EXPANSIONS} needlessly, and lists no expansion.
+   */
+  public static RequestDependencies estimateDependencies(
+      SearchRequest request, IndexSchema schema) {
+    return new Classifier(new QueryClassifier(schema, /* analyzesText= */ false), request)
+        .classifyRequest();
   }
 
   /** Returns whether any part of the response has {@code dependency}. */
@@ -38,15 +49,15 @@ public record RequestDependencies(
   }
 
   private static final class Classifier {
-    private final IndexSchema schema;
+    private final QueryClassifier queries;
     private final SearchRequest request;
     private final QueryDependencies query;
     private final RequestDependencies result =
         new RequestDependencies(
             Inputs.createEmpty(), Inputs.createEmpty(), Inputs.createEmpty(), Inputs.createEmpty());
 
-    Classifier(IndexSchema schema, SearchRequest request) {
-      this.schema = schema;
+    Classifier(QueryClassifier queries, SearchRequest request) {
+      this.queries = queries;
       this.request = request;
       query = classifyQuery(request.query());
     }
@@ -82,7 +93,7 @@ public record RequestDependencies(
     }
 
     private QueryDependencies classifyQuery(QueryNode node) {
-      return QueryDependencies.classifyQuery(node, schema);
+      return queries.classifyNode(node);
     }
 
     private void addMatchesAndScores(QueryNode node, Inputs part) {
@@ -139,10 +150,14 @@ public record RequestDependencies(
     }
 
     private void addHighlights(List<HighlightOptions> fields, QueryNode defaultQuery) {
+      Inputs terms = Inputs.createEmpty();
       fields.stream()
           .map(field -> field.query() == null ? defaultQuery : field.query())
           .distinct()
-          .forEach(node -> addMatchesAndScores(node, result.details));
+          .forEach(node -> addMatchesAndScores(node, terms));
+      // The terms of optional clauses are highlighted too, but no score is computed.
+      terms.dependencies().remove(Dependency.TERM_STATISTICS);
+      result.details.addAll(terms);
     }
 
     /** The search of a group repeats the query with its own sort and highlights. */

@@ -12,13 +12,17 @@ import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.request.HitDetails;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.IOFunction;
 
 /**
  * Renders the {@code _source}, {@code highlight} and {@code inner_hits} of the hits of one search
@@ -29,24 +33,32 @@ public final class HitRenderer {
   private static final int MAX_HIT_BYTES = 32 << 20;
 
   private final List<IndexReader> readers;
-  private final UnionReader union;
-  private final boolean needsDocumentNumbers;
-  private final DetailWriter writer;
+  private final IOFunction<Integer, Scope> scopeFactory;
+  private final Map<Integer, Scope> scopesByReader = new HashMap<>();
   private final MemoryAccount memory;
 
-  /** {@code union} joins {@code readers}, and is what {@code context} searches. */
+  /** The details of a search, compiled for one or several of its readers. */
+  public static final class Scope {
+    private final UnionReader union;
+    private final boolean needsDocumentNumbers;
+    private final DetailWriter writer;
+
+    /** {@code union} joins those readers, and is what {@code context} searches. */
+    public Scope(
+        HitDetails details, CompileContext context, UnionReader union, MemoryAccount memory)
+        throws IOException {
+      this.union = union;
+      needsDocumentNumbers = !details.nestedHits().isEmpty();
+      writer = new DetailWriter(context, details, memory);
+    }
+  }
+
+  /** {@code scopeFactory} gets the index of each of {@code readers} that has a hit, once. */
   public HitRenderer(
-      HitDetails details,
-      CompileContext context,
-      List<IndexReader> readers,
-      UnionReader union,
-      MemoryAccount memory)
-      throws IOException {
+      List<IndexReader> readers, IOFunction<Integer, Scope> scopeFactory, MemoryAccount memory) {
     this.memory = memory;
     this.readers = readers;
-    this.union = union;
-    needsDocumentNumbers = !details.nestedHits().isEmpty();
-    writer = new DetailWriter(context, details, memory);
+    this.scopeFactory = scopeFactory;
   }
 
   /**
@@ -55,21 +67,31 @@ public final class HitRenderer {
    */
   public byte[] renderHit(int readerIndex, String id, byte[] source) {
     Cancellation.throwIfCancelled();
+    Scope scope = scopesByReader.computeIfAbsent(readerIndex, this::createScope);
     return memory.callAndRelease(
         () ->
             JsonMemory.generateText(
                 new HitText(),
                 0,
                 json -> {
-                  int document = needsDocumentNumbers ? findRoot(readerIndex, id) : -1;
+                  int document =
+                      scope.needsDocumentNumbers ? findRoot(scope.union, readerIndex, id) : -1;
                   json.writeStartObject();
-                  writer.writeRoot(json, id, document, source);
+                  scope.writer.writeRoot(json, id, document, source);
                   json.writeEndObject();
                 }));
   }
 
-  /** Returns the number, in the combined reader, of the last live document with the id. */
-  private int findRoot(int readerIndex, String id) throws IOException {
+  private Scope createScope(int readerIndex) {
+    try {
+      return scopeFactory.apply(readerIndex);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the number, in {@code union}, of the last live document with the id. */
+  private int findRoot(UnionReader union, int readerIndex, String id) throws IOException {
     Term term = new Term(MetadataFields.ID, id);
     for (LeafReaderContext leaf : readers.get(readerIndex).leaves()) {
       PostingsEnum documents = leaf.reader().postings(term, PostingsEnum.NONE);

@@ -70,6 +70,10 @@ public record Hit(
         collapseKey);
   }
 
+  Hit withTargetIndex(int newIndex) {
+    return new Hit(id, routingHash, score, sortValues, newIndex, document, collapseKey);
+  }
+
   public long estimateHeapBytes() {
     long byteCount =
         BYTES_PER_HIT + id.length() + (collapseKey == null ? 0 : estimateValueBytes(collapseKey));

@@ -7,11 +7,11 @@ import io.cedarline.search.aggregation.Aggregated;
 import io.cedarline.search.aggregation.Aggregations;
 import io.cedarline.search.aggregation.SearchScope;
 import io.cedarline.search.compile.CompileContext;
-import io.cedarline.search.compile.MinScoreQuery;
 import io.cedarline.search.compile.QueryCompiler;
 import io.cedarline.search.compile.QueryPin;
 import io.cedarline.search.compile.QueryRewriter;
 import io.cedarline.search.compile.RangeExpansions;
+import io.cedarline.search.compile.TermExpansion;
 import io.cedarline.search.completion.CompletionOptions;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.FieldType;
@@ -28,6 +28,7 @@ import io.cedarline.search.spelling.SpellingReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -80,9 +81,9 @@ final class SearchExecution {
 
   /**
    * Aggregations visit every match without scores, and hits are scored but skip most matches, so
-   * they take one pass each.
+   * they take one pass each. The first is left out unless {@code includesAggregations}.
    */
-  QueryResult search() throws IOException {
+  QueryResult search(boolean includesAggregations) throws IOException {
     if (request.query() instanceof QueryNode.LocalKnn knn) {
       return new NeighborExecution(union, context, evaluator, memory)
           .findHits(
@@ -115,7 +116,7 @@ final class SearchExecution {
             ? null
             : sort.createPositionAfter(request.searchAfter(), request.hasExactSearchAfter());
 
-    Aggregations aggregations = request.aggregations();
+    Aggregations aggregations = includesAggregations ? request.aggregations() : null;
     Aggregated aggregated = aggregations == null ? null : aggregate(aggregations, query);
     Long knownCount = aggregated != null && postFilter == null ? aggregated.matchCount() : null;
     int countLimit = knownCount != null ? 0 : Math.max(0, request.totalHitsLimit());
@@ -146,14 +147,20 @@ final class SearchExecution {
         evaluator.hasTimedOut());
   }
 
-  private byte[] readExpansions(QueryNode.ExpansionProbe probe) {
-    RangeExpansions expansions =
-        RangeExpansions.readExpansions(
-            probe.query(),
-            IndexSchema.of(QueryPin.fromJson(probe.pin()).definition()),
-            union.getReader(),
-            targets.stream().map(SearchTarget::range).toList());
-    byte[] json = expansions.encode();
+  Aggregated aggregateMatches(Aggregations aggregations) throws IOException {
+    return aggregate(aggregations, compileMainQuery());
+  }
+
+  private byte[] readExpansions(QueryNode.ExpansionProbe probe) throws IOException {
+    Set<TermExpansion> expansions =
+        TermExpansion.listExpansions(
+            probe.query(), IndexSchema.of(QueryPin.fromJson(probe.pin()).definition()));
+    List<RangeExpansions> parts = new ArrayList<>();
+    for (SearchTarget target : targets) {
+      UnionReader shard = new UnionReader(List.of(target.toShardReader()));
+      parts.add(RangeExpansions.readExpansions(expansions, shard.getReader(), target.range()));
+    }
+    byte[] json = RangeExpansions.encodeParts(parts);
     memory.reserve(json.length);
     return json;
   }
@@ -189,8 +196,7 @@ final class SearchExecution {
     if (request.minScore() != null) {
       return QueryCompiler.applyMinScore(query, request.minScore());
     }
-    // Lucene drops the boosts of a query that it counts, but not those inside this wrapper.
-    return MinScoreQuery.occursIn(query) ? QueryCompiler.applyMinScore(query, 0) : query;
+    return QueryCompiler.retainBoosts(query);
   }
 
   /** Rewrites at once, because several passes use the query and expanding fuzzy terms is slow. */

@@ -2,30 +2,21 @@ package io.cedarline.search.execution;
 
 import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.common.runtime.MemoryAccount;
-import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
 import io.cedarline.search.aggregation.AggregationCache;
-import io.cedarline.search.batch.BatchSearcher;
-import io.cedarline.search.batch.ResidentIndexSearcher;
 import io.cedarline.search.compile.CompileContext;
-import io.cedarline.search.compile.DeterministicSearcher;
 import io.cedarline.search.detail.HitRenderer;
 import io.cedarline.search.index.SearchIndexId;
 import io.cedarline.search.index.SegmentWarmer;
-import io.cedarline.search.index.ShardReader;
-import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.query.QueryLimits;
-import io.cedarline.search.request.HitDetails;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.resident.ResidentCache;
-import io.cedarline.search.resident.ResidentView;
 import io.cedarline.search.statistics.StatisticsEpoch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
@@ -38,23 +29,21 @@ import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs a node's searches, each on the calling thread. All targets of a search form one reader, so
- * they share term statistics and one top-k threshold. Thread-safe.
- */
+/** Runs a node's searches, each as a {@link NodeSearch} on the calling thread. Thread-safe. */
 public final class SearchExecutor implements SegmentWarmer {
   private static final int RESIDENT_TO_AGGREGATION_CACHE_RATIO = 16;
 
   private final ResidentCache cache;
-  private final AggregationCache aggregationCache;
-  private final NodeCounters counters;
+  private final NodeSearch.Resources resources;
 
   /** {@code residentBytes} bounds the heap that holds postings and columns between searches. */
   public SearchExecutor(long residentBytes, NodeCounters counters) {
     cache = new ResidentCache(residentBytes);
-    aggregationCache =
-        new AggregationCache(residentBytes / RESIDENT_TO_AGGREGATION_CACHE_RATIO, counters);
-    this.counters = counters;
+    resources =
+        new NodeSearch.Resources(
+            cache,
+            new AggregationCache(residentBytes / RESIDENT_TO_AGGREGATION_CACHE_RATIO, counters),
+            counters);
   }
 
   /**
@@ -80,16 +69,9 @@ public final class SearchExecutor implements SegmentWarmer {
       QueryTimeout timeout,
       MemoryAccount memory,
       boolean usesResidentData) {
-    List<ShardReader> shards =
-        targets.stream().map(target -> new ShardReader(target.reader(), target.filter())).toList();
-    return callWithView(
-        schema,
-        shards,
-        view ->
-            usesResidentData && view.getMaxDoc() > 0
-                ? searchInBatches(request, schema, epoch, targets, view, timeout, memory)
-                : searchWithLucene(
-                    request, schema, epoch, targets, view.getUnion(), timeout, memory));
+    return callWithSearch(
+        new NodeSearch(resources, request, schema, epoch, memory, usesResidentData),
+        search -> search.searchTargets(targets, timeout));
   }
 
   /**
@@ -104,23 +86,14 @@ public final class SearchExecutor implements SegmentWarmer {
       List<IndexReader> readers,
       MemoryAccount memory,
       Function<HitRenderer, T> action) {
-    HitDetails details = Objects.requireNonNull(request.details());
-    return callWithView(
-        schema,
-        readers.stream().map(reader -> new ShardReader(reader, null)).toList(),
-        view -> {
-          IndexSearcher searcher = new ResidentIndexSearcher(view, schema, epoch, memory);
-          searcher.setQueryCache(null);
-          CompileContext context =
-              new CompileContext(schema, searcher, request.nowMillis(), memory);
-          return action.apply(new HitRenderer(details, context, readers, view.getUnion(), memory));
-        });
+    return callWithSearch(
+        new NodeSearch(resources, request, schema, epoch, memory, /* usesResidentData= */ true),
+        search -> action.apply(search.createRenderer(readers)));
   }
 
-  private <T> T callWithView(
-      IndexSchema schema, List<ShardReader> shards, IOFunction<ResidentView, T> action) {
-    try (ResidentView view = cache.openView(schema.getDefinition().uuid(), shards)) {
-      return action.apply(view);
+  private static <T> T callWithSearch(NodeSearch search, IOFunction<NodeSearch, T> action) {
+    try (search) {
+      return action.apply(search);
     } catch (AbortedException e) {
       throw e.getError();
     } catch (IndexSearcher.TooManyClauses _) {
@@ -130,53 +103,6 @@ public final class SearchExecutor implements SegmentWarmer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static QueryResult searchWithLucene(
-      SearchRequest request,
-      IndexSchema schema,
-      @Nullable StatisticsEpoch epoch,
-      List<SearchTarget> targets,
-      UnionReader union,
-      QueryTimeout timeout,
-      MemoryAccount memory)
-      throws IOException {
-    LuceneEvaluator lucene =
-        LuceneEvaluator.create(
-            new DeterministicSearcher(union.getReader(), epoch), timeout, memory);
-    CompileContext context =
-        new CompileContext(schema, lucene.searcher(), request.nowMillis(), memory);
-    return new SearchExecution(request, targets, union, context, lucene, memory).search();
-  }
-
-  private QueryResult searchInBatches(
-      SearchRequest request,
-      IndexSchema schema,
-      @Nullable StatisticsEpoch epoch,
-      List<SearchTarget> targets,
-      ResidentView view,
-      QueryTimeout timeout,
-      MemoryAccount memory)
-      throws IOException {
-    ResidentIndexSearcher searcher = new ResidentIndexSearcher(view, schema, epoch, memory);
-    BatchSearcher batches = new BatchSearcher(searcher, timeout);
-    // The old deletions of a point in time would invalidate the summaries of current searches.
-    boolean usesSummaries =
-        schema.getSettings().isRequestCacheEnabled() && request.pointInTime() == null;
-    Evaluator evaluator =
-        new BatchEvaluator(
-            batches,
-            LuceneEvaluator.create(searcher, timeout, memory),
-            schema,
-            usesSummaries ? aggregationCache : null);
-    CompileContext context = new CompileContext(schema, searcher, request.nowMillis(), memory);
-    QueryResult result =
-        new SearchExecution(request, targets, view.getUnion(), context, evaluator, memory).search();
-    batches.getFallbackCause().ifPresent(cause -> counters.add(cause, 1));
-    if (view.isDegraded()) {
-      counters.add(NodeCounter.SEARCH_MEMORY_SHORTAGES, 1);
-    }
-    return result;
   }
 
   @Override

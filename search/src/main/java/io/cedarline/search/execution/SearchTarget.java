@@ -1,6 +1,7 @@
 package io.cedarline.search.execution;
 
 import io.cedarline.common.id.HashRange;
+import io.cedarline.search.index.ShardReader;
 import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.jspecify.annotations.Nullable;
@@ -26,5 +27,9 @@ public record SearchTarget(
         id -> {
           throw new IllegalStateException("the target has no source of [" + id + "]");
         });
+  }
+
+  ShardReader toShardReader() {
+    return new ShardReader(reader, filter);
   }
 }

@@ -86,9 +86,9 @@ public final class ConditionCompiler {
     return heapBytes;
   }
 
-  /** Returns null if the result for a document depends on other documents, as with fuzzy terms. */
+  /** Returns null if no condition models the query, or if it reads the terms of the index. */
   public @Nullable Condition compileQuery(QueryNode node, boolean isScored) {
-    if (!isSelfContained(node)) {
+    if (!isModeled(node)) {
       return null;
     }
     try {
@@ -103,35 +103,39 @@ public final class ConditionCompiler {
     }
   }
 
-  /** A query that consults the index's terms is also refused, by the placeholder reader. */
-  private static boolean isSelfContained(QueryNode node) {
+  /** The switch has no default, so a new type of query does not compile until it is listed. */
+  private static boolean isModeled(QueryNode node) {
     return switch (node) {
-      case QueryNode.Boost boost -> isSelfContained(boost.query());
+      case QueryNode.Boost boost -> isModeled(boost.query());
       case QueryNode.Bool bool ->
-          areSelfContained(bool.must())
-              && areSelfContained(bool.filter())
-              && areSelfContained(bool.should())
-              && areSelfContained(bool.mustNot());
-      case QueryNode.DisMax disMax -> areSelfContained(disMax.queries());
-      case QueryNode.ConstantScore constant -> isSelfContained(constant.filter());
-      case QueryNode.Nested nested -> isSelfContained(nested.query()) && nested.innerHits() == null;
+          areModeled(bool.must())
+              && areModeled(bool.filter())
+              && areModeled(bool.should())
+              && areModeled(bool.mustNot());
+      case QueryNode.DisMax disMax -> areModeled(disMax.queries());
+      case QueryNode.ConstantScore constant -> isModeled(constant.filter());
+      case QueryNode.Nested nested -> isModeled(nested.query()) && nested.innerHits() == null;
       case QueryNode.Boosting boosting ->
-          isSelfContained(boosting.positive()) && isSelfContained(boosting.negative());
+          isModeled(boosting.positive()) && isModeled(boosting.negative());
       case QueryNode.FunctionScore scored ->
           scored.minScore() == null
-              && isSelfContained(scored.query())
-              && areSelfContained(scored.functions().stream().map(ScoreFunction::filter).toList());
-      case QueryNode.Match match -> match.options().fuzziness() == null;
-      case QueryNode.MultiMatch match -> match.options().fuzziness() == null;
+              && isModeled(scored.query())
+              && areModeled(scored.functions().stream().map(ScoreFunction::filter).toList());
+      case QueryNode.Match _, QueryNode.MultiMatch _ -> true;
       case QueryNode.MatchAll _, QueryNode.MatchNone _, QueryNode.Term _, QueryNode.Terms _ -> true;
       case QueryNode.Range _, QueryNode.Exists _, QueryNode.Prefix _, QueryNode.Wildcard _ -> true;
       case QueryNode.GeoDistance _, QueryNode.GeoBoundingBox _, QueryNode.DistanceFeature _ -> true;
-      default -> false;
+      case QueryNode.Fuzzy _, QueryNode.Regexp _ -> false;
+      case QueryNode.SimpleQueryString _, QueryNode.RankFeature _ -> false;
+      case QueryNode.Knn _, QueryNode.LocalKnn _, QueryNode.Hybrid _, QueryNode.ScoredIds _ ->
+          false;
+      case QueryNode.Completion _, QueryNode.Spelling _, QueryNode.Percolate _ -> false;
+      case QueryNode.CollapseGroup _, QueryNode.Pinned _, QueryNode.ExpansionProbe _ -> false;
     };
   }
 
-  private static boolean areSelfContained(List<QueryNode> nodes) {
-    return nodes.stream().allMatch(ConditionCompiler::isSelfContained);
+  private static boolean areModeled(List<QueryNode> nodes) {
+    return nodes.stream().allMatch(ConditionCompiler::isModeled);
   }
 
   /** The matches of the result score 0. */

@@ -3,6 +3,8 @@ package io.cedarline.search.matching;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.cedarline.search.aggregation.Aggregations;
+import io.cedarline.search.dependency.Dependency;
+import io.cedarline.search.dependency.RequestDependencies;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.matching.CompiledSearch.Scope;
 import io.cedarline.search.query.QueryNode;
@@ -10,6 +12,7 @@ import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.sort.SortClause;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +43,12 @@ public final class SearchCompiler {
     Aggregations aggregations = request.aggregations();
     List<String> aggregatedNames =
         aggregations == null ? List.of() : aggregations.findFieldsOfMatches();
+    // A condition models neither a minimum score nor the second score of a hit.
     if (request.mayReadClock()
         || request.rescore() != null
         || request.minScore() != null
-        || aggregatedNames == null) {
+        || aggregatedNames == null
+        || dependsOnOtherDocuments(request, statistics != null)) {
       return null;
     }
     QueryNode postFilter = request.postFilter();
@@ -85,7 +90,21 @@ public final class SearchCompiler {
     }
   }
 
-  public static boolean hasScoredHits(SearchRequest request) {
+  private boolean dependsOnOtherDocuments(SearchRequest request, boolean hasFixedStatistics) {
+    RequestDependencies dependencies = RequestDependencies.classifyRequest(request, schema);
+    return Stream.of(Dependency.values())
+        .filter(dependencies::contains)
+        .anyMatch(
+            dependency ->
+                switch (dependency) {
+                  case TERM_EXPANSIONS, RANKING, NON_MATCHING_DOCUMENTS -> true;
+                  case TERM_STATISTICS -> !hasFixedStatistics;
+                  // A change of the definition ends the maintenance of the results that it affects.
+                  case SEARCH_ANALYSIS, FIELD_SET -> false;
+                });
+  }
+
+  private static boolean hasScoredHits(SearchRequest request) {
     return request.size() > 0 && (request.findScoreClause() >= 0 || request.trackScores());
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Accountable;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +141,24 @@ public class DocumentSet implements Accountable {
 
   public final int getCount() {
     return count;
+  }
+
+  /** Returns whether a document is set in {@code accepted}, which is null to accept all. */
+  public final boolean containsAny(@Nullable Bits accepted) {
+    if (accepted == null) {
+      return count > 0;
+    }
+    if (documents != null) {
+      return Arrays.stream(documents).anyMatch(accepted::get);
+    }
+    for (int i = 0; words != null && i < words.length; i++) {
+      for (long word = words[i]; word != 0; word &= word - 1) {
+        if (accepted.get((i << 6) + Long.numberOfTrailingZeros(word))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the ascending documents, or null if the set is dense. */

@@ -88,6 +88,10 @@ public final class ResidentCache {
       columnPolicy.evictIdleColumns(!entries.hasFreeSpace(cachedLimitBytes / 16));
     }
     updateEntryLimit();
+    return createView(indexUuid, shards);
+  }
+
+  ResidentView createView(UUID indexUuid, List<ShardReader> shards) throws IOException {
     SegmentGroup group = groups.getIfPresent(shards);
     if (group == null) {
       SegmentGroup created = createGroup(indexUuid, shards);

@@ -1,6 +1,7 @@
 package io.cedarline.search.resident;
 
 import io.cedarline.common.runtime.Cancellation;
+import io.cedarline.search.index.ShardReader;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.resident.SegmentColumns.ColumnKey;
@@ -9,7 +10,9 @@ import io.cedarline.search.vector.ResidentVectors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
@@ -39,6 +42,7 @@ public final class ResidentView implements AutoCloseable {
   private final List<Segment> segments;
   private final SegmentGroup group;
   private final List<ColumnKey> countedColumns = new ArrayList<>();
+  private Map<ColumnKey, Long> vocabularyLimits = new HashMap<>();
   private final List<LoadedColumns> loadedColumns = new ArrayList<>();
   private long reservedBytes;
   private long usedBytes;
@@ -71,6 +75,13 @@ public final class ResidentView implements AutoCloseable {
     this.indexUuid = indexUuid;
     this.isPreloading = isPreloading;
     segments = group.getSegments();
+  }
+
+  /** Opens a view of one of this view's shards, for the same search. The caller closes it. */
+  public ResidentView openShard(ShardReader shard) throws IOException {
+    ResidentView view = cache.createView(indexUuid, List.of(shard));
+    view.vocabularyLimits = vocabularyLimits;
+    return view;
   }
 
   /** Returns one reader of all segments, which the caller must not close. */
@@ -201,7 +212,7 @@ public final class ResidentView implements AutoCloseable {
       countedColumns.add(key);
     }
     try {
-      return group.getColumns(key, isFirstUse);
+      return group.getColumns(key, isFirstUse, vocabularyLimits);
     } catch (ColumnPolicy.EvictedException e) {
       isDegraded = true;
       throw e;

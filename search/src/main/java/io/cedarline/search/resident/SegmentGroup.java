@@ -63,8 +63,12 @@ final class SegmentGroup {
   /**
    * Returns the column of each segment, of which there must be one or more. A search counts as one
    * use, in the call with {@code isFirstUse}.
+   *
+   * @param vocabularyLimits the term counts at which the search stops loading; all its views share
+   *     it
    */
-  Object[] getColumns(ColumnKey key, boolean isFirstUse) throws IOException {
+  Object[] getColumns(ColumnKey key, boolean isFirstUse, Map<ColumnKey, Long> vocabularyLimits)
+      throws IOException {
     Columns columns = columnsByKey.get(key);
     ColumnUsage usage =
         columns != null ? columns.usage : segments.getFirst().columns().getUsage(key);
@@ -73,7 +77,7 @@ final class SegmentGroup {
     }
     if (columns == null) {
       if (key.kind() == SegmentColumns.Kind.VOCABULARY) {
-        loadVocabularyPart(key, isFirstUse);
+        loadVocabularyPart(key, isFirstUse, vocabularyLimits);
       }
       columns = new Columns(usage, new Object[segments.size()]);
       // Searches that need the same column first each load the segments that no other is loading.
@@ -97,9 +101,12 @@ final class SegmentGroup {
    * A large vocabulary takes seconds to load, and Lucene can expand terms without it. So a search
    * loads only a part, and does not wait for another. Throws unless all of it is then loaded.
    */
-  private void loadVocabularyPart(ColumnKey key, boolean isFirstUse) throws IOException {
+  private void loadVocabularyPart(ColumnKey key, boolean isFirstUse, Map<ColumnKey, Long> limits)
+      throws IOException {
     TermDictionaries dictionaries = segments.getFirst().columns().getUsage(key).getDictionaries();
-    long limit = dictionaries.getAcquiredTermCount() + VOCABULARY_TERMS_PER_SEARCH;
+    long limit =
+        limits.computeIfAbsent(
+            key, _ -> dictionaries.getAcquiredTermCount() + VOCABULARY_TERMS_PER_SEARCH);
     for (Segment segment : segments) {
       boolean wouldWait =
           segment.columns().isLoading(key)

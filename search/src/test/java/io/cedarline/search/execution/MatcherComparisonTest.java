@@ -3,6 +3,7 @@ package io.cedarline.search.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.mapping.IndexSchema;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares matching single documents with searching an index of them. */
 class MatcherComparisonTest {
@@ -81,6 +84,56 @@ class MatcherComparisonTest {
     assertThat(exactHitCount).isGreaterThan(REQUEST_COUNT);
     assertThat(exactScoreCount).isPositive();
     assertThat(skippedCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyMappingParameterAndQueryTypeIsModeledOrDeclined(int seed) {
+    RandomMappings mappings = new RandomMappings(new Random(seed));
+    try (TestShards shards = new TestShards(directory, mappings.getSchema(), 1)) {
+      IntStream.range(0, 20).forEach(i -> sources.put("d" + i, mappings.createSource()));
+      sources.forEach(shards::upsert);
+      shards.refresh();
+      for (int i = 0; i < 1500; i++) {
+        ObjectNode body = mappings.createRequest().put("size", DOCUMENT_COUNT);
+        if (isAccepted(shards, body)) {
+          compareMatches(shards, mappings.getSchema(), body);
+        }
+      }
+    }
+    assertThat(exactScoreCount).isGreaterThan(500);
+  }
+
+  /** Any failure other than a 400 fails the test. */
+  private static boolean isAccepted(TestShards shards, ObjectNode body) {
+    try {
+      shards.search(SearchRequest.parse(body, TestShards.NOW_MILLIS), shards.getTargets());
+      return true;
+    } catch (CedarlineException e) {
+      assertThat(e.getType().status()).as("%s: %s", body, e).isEqualTo(400);
+      return false;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'highlight':{'fields':{'t':{'highlight_query':{'match_phrase_prefix':{'t':'a b'}}}}}",
+        "'highlight':{'highlight_query':{'match_phrase_prefix':{'t':'a b'}},'fields':{'t':{}}}",
+        "'collapse':{'field':'k','inner_hits':{'name':'a','highlight':{'fields':{'t':"
+            + "{'highlight_query':{'match_phrase_prefix':{'t':'a b'}}}}}}}"
+      })
+  void expansionsOutsideTheQueryAreDeclined(String members) {
+    SearchCompiler compiler =
+        new SearchCompiler(
+            TestSchemas.createSchema(
+                "{'properties':{'t':{'type':'text'},'k':{'type':'keyword'}}}"));
+    Function<String, CompiledSearch> compilation =
+        text ->
+            compiler.compileSearch(
+                SearchRequest.parse(TestSchemas.parseJson("{'sort':['k']," + text + "}"), 0), null);
+    assertThat(compilation.apply(members)).isNull();
+    assertThat(compilation.apply(members.replace("_prefix", ""))).isNotNull();
   }
 
   private static ObjectNode createListingRequest(Random random) {
