@@ -39,3 +39,5 @@
 | `WriteOrderTest`, two aliases | No longer allows a 503, and has one more order. | It is stricter. |
 | `ShardCluster` | Gives a shard the cluster clock's time, instead of a `ConfirmedClock`, and no cluster definitions. | Its tests change no clock; `ClockErrorTest` and `ExpirySafetyTest` use the real parts. |
 | `StatisticsEpochTest` | `fetchScores` calls a new helper, which a new test shares. | The steps and assertions are the same. |
+| `ExportValuesTest.stopsAtATwoDigitYearThatCanBeInEitherCentury` | The last accepted year is 29 instead of 49. | More years now stop the load. |
+| `ExportValuesTest.reportsAnIntegerThatASpreadsheetRounded` | The new column also has a fraction. | Without one the load now stops instead of warning, which `ExactValuesTest` checks. |

@@ -25,3 +25,8 @@ the other option; it would change the text from which ids are derived.
 | `"1.5 "` in a `long` | The server strips whitespace, and the loader's check did not. | The row is rejected. |
 
 A file with `45.000` in one column and `13.405` in another, and no other evidence, is still read as `--decimal-separator comma` says. No message advises that form.
+
+## A file without other evidence
+
+A tester, which is a model, showed with `load/file_wide_decimal_comma_scales_coordinates.py` that `--decimal-separator comma` for a price of `45.000` still stored the latitude `13.405` as 13405.
+The option for the whole file is now refused if several numeric columns have only such numbers, which costs those files an option for each column. The test is `ExactValuesTest.stopsInsteadOfGuessing`.

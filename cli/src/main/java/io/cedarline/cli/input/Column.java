@@ -1,16 +1,11 @@
 package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.cedarline.search.date.DateFormat;
 import io.cedarline.search.mapping.InferredIntegers;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of one CSV column to one field. Immutable. */
@@ -21,19 +16,12 @@ final class Column {
   static final Set<String> INTEGER_TYPES = InferredIntegers.INTEGER_TYPES;
   static final Set<String> DECIMAL_TYPES = Set.of("double", "float", "half_float", "scaled_float");
 
-  static final Set<String> TEXT_TYPES = Set.of("text", "keyword", "binary", "object");
+  /** Cells of these types are sent as text, but without null markers and in NFKC. */
+  private static final Set<String> STRUCTURED_TYPES =
+      Set.of("ip", "geo_point", "knn_vector", "percolator", "nested");
 
   /** How MySQL and PostgreSQL write a null, in a column of any type. */
   static final String SQL_NULL = "\\N";
-
-  private static final Pattern DIGITS = Pattern.compile("-?\\d++(\\.\\d++)?");
-
-  /** A shorter number is more likely a spreadsheet's day count, or seconds. */
-  private static final Pattern EPOCH_MILLIS = Pattern.compile("[1-9]\\d{11,12}");
-
-  /** {@code yyyyMMddHHmm}, which as epoch milliseconds would be in 1976. */
-  private static final Pattern COMPACT_TIMESTAMP =
-      Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])[0-3]\\d[0-2]\\d[0-5]\\d");
 
   private final String field;
   private final @Nullable String geoPoint;
@@ -60,11 +48,12 @@ final class Column {
       parser = profile.selectNumberSpelling(fileStyle, defaultsToPoint);
       expectation = "a number, without a unit and with the column's decimal separator";
     } else if (format != null) {
-      parser = createDateFilter(format);
-      expectation = "a date in the field's format [" + format + "]";
+      parser = createDateParser(target, profile);
+      expectation = "a date that fits the field's format [" + format + "], and any --date-format";
     } else if (type.equals("date")) {
       parser =
-          ValueParser.combine(List.of(profile.getDates().selectParser(), Column::parseEpochMillis));
+          ValueParser.combine(
+              List.of(profile.getDates().selectParser(), FieldDateFormat::parseEpochMillis));
       expectation = "a date such as 2024-01-31, or one that matches --date-format";
     } else if (type.equals("boolean")) {
       parser = ValueParser.combine(List.of(BooleanStyle.values()));
@@ -73,7 +62,7 @@ final class Column {
       parser = _ -> null;
       expectation = "no value";
     } else {
-      parser = TEXT_TYPES.contains(type) ? null : TextNode::valueOf;
+      parser = isText(type) ? null : TextNode::valueOf;
       expectation = "text";
     }
   }
@@ -82,27 +71,54 @@ final class Column {
     return INTEGER_TYPES.contains(type) || DECIMAL_TYPES.contains(type);
   }
 
-  /** Returns the alternatives of a date format that do not read every number, if it has any. */
-  static @Nullable DateFormat removeEpochFormats(String pattern) {
-    String alternatives =
-        Stream.of(pattern.split("\\|\\|", -1))
-            .filter(alternative -> !alternative.contains("epoch_"))
-            .collect(Collectors.joining("||"));
-    return alternatives.isEmpty() ? null : DateFormat.of(alternatives);
+  /** Returns whether a field of {@code type} gets each cell as it is written. */
+  static boolean isText(String type) {
+    return !isNumeric(type)
+        && !STRUCTURED_TYPES.contains(type)
+        && !List.of("date", "boolean", NULL_TYPE).contains(type);
   }
 
-  /** Passes cells as written, except numbers such as 20240131 that would become a time in 1970. */
-  private static ValueParser createDateFilter(String pattern) {
-    DateFormat calendarFormat = removeEpochFormats(pattern);
-    return text ->
-        calendarFormat != null
-                && pattern.contains("epoch_millis")
-                && !pattern.contains("epoch_second")
-                && DIGITS.matcher(text).matches()
-                && calendarFormat.tryParse(text).isEmpty()
-                && parseEpochMillis(text) == null
-            ? null
-            : TextNode.valueOf(text);
+  /** Returns the type whose conversion a field of {@code type} shares. */
+  static String findConversionType(String type) {
+    return switch (type) {
+      case "rank_feature" -> "float";
+      case "search_as_you_type", "completion" -> "text";
+      default -> type;
+    };
+  }
+
+  /**
+   * Passes cells as written, unless {@code --date-format} reads them. Throws if the pattern for the
+   * whole file and the field's format read one of the first values differently.
+   */
+  private static ValueParser createDateParser(ColumnTypes.Field target, ColumnProfile profile) {
+    FieldDateFormat format = new FieldDateFormat(target.format());
+    DateProfile dates = profile.getDates();
+    ValueParser fieldParser = text -> format.misreadsCell(text) ? null : TextNode.valueOf(text);
+    if (!dates.hasColumnPattern() && !dates.matchesCustomStyle()) {
+      return fieldParser;
+    }
+    ValueParser optionParser = dates.selectParser();
+    if (dates.hasColumnPattern()) {
+      return text ->
+          optionParser.parseValue(text) instanceof TextNode date ? format.formatDate(date) : null;
+    }
+    for (String sample : profile.getSamples()) {
+      if (optionParser.parseValue(sample) instanceof TextNode date
+          && format.contradictsDate(sample, date)) {
+        throw new IllegalArgumentException(
+            "--date-format reads %s as %s, unlike the format [%s] of field [%s]; pass one of the two as --date-format 'COLUMN=PATTERN'. No row was written."
+                .formatted(
+                    Messages.quoteValue(sample), date.asText(), target.format(), target.name()));
+      }
+    }
+    return text -> {
+      JsonNode date = optionParser.parseValue(text);
+      if (date == null) {
+        return fieldParser.parseValue(text);
+      }
+      return format.contradictsDate(text, date) ? null : format.formatDate(date);
+    };
   }
 
   private static ValueParser restrictToIntegers(ValueParser numbers) {
@@ -110,12 +126,6 @@ final class Column {
       JsonNode number = numbers.parseValue(text);
       return number != null && number.isIntegralNumber() ? number : null;
     };
-  }
-
-  private static @Nullable JsonNode parseEpochMillis(String text) {
-    return EPOCH_MILLIS.matcher(text).matches() && !COMPACT_TIMESTAMP.matcher(text).matches()
-        ? LongNode.valueOf(Long.parseLong(text))
-        : null;
   }
 
   /**

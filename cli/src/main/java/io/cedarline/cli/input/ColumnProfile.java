@@ -5,6 +5,7 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -29,7 +30,14 @@ final class ColumnProfile {
   /** As in postal codes and barcodes, which would change if they were stored as numbers. */
   private static final Pattern LEADING_ZERO = Pattern.compile("[-+\u2212]?0\\d");
 
-  private static final Pattern LONG_CODE = Pattern.compile("\\d{19,}");
+  /** Too long for a {@code long}, or like 4471e2, which no program writes for a number. */
+  private static final Pattern CODE = Pattern.compile("\\d{19,}|\\d{2,}[eE]\\d+");
+
+  /** A number with a decimal comma that is also a list of two integers. */
+  private static final Pattern INTEGER_PAIR = Pattern.compile("[1-9]\\d*,[1-9]\\d*");
+
+  /** With two separators, the first separates thousands. */
+  private static final Pattern GROUPED_NUMBER = Pattern.compile("[.,]\\d+[.,]");
 
   /** How MySQL writes a missing date. */
   private static final Pattern ZERO_DATE =
@@ -77,6 +85,8 @@ final class ColumnProfile {
   private boolean hasText;
   private boolean hasCode;
   private boolean hasComma;
+  private boolean hasCommaOutsideList;
+  private boolean provesGrouping;
   private boolean hasSignedQuantity;
   private boolean hasOnlyDigits = true;
   private @Nullable Example firstValue;
@@ -130,7 +140,7 @@ final class ColumnProfile {
 
   /** Returns whether a field of {@code type} gets no value. A text field keeps null markers. */
   boolean isEmptyAs(String type) {
-    return Column.TEXT_TYPES.contains(type) ? !hasText : valueCount == 0;
+    return Column.isText(type) ? !hasText : valueCount == 0;
   }
 
   void addValue(long line, String rawText) {
@@ -162,8 +172,10 @@ final class ColumnProfile {
       hasUnitWithDecimalComma |= DECIMAL_COMMA.matcher(text).find();
     }
     if (numbers.addValue(value)) {
-      hasCode |= hasLeadingZero(text) || LONG_CODE.matcher(text).matches();
+      hasCode |= hasLeadingZero(text) || CODE.matcher(text).matches();
       hasComma |= text.contains(",");
+      hasCommaOutsideList |= text.contains(",") && !INTEGER_PAIR.matcher(text).matches();
+      provesGrouping |= GROUPED_NUMBER.matcher(text).find();
       addressCount += IP_ADDRESS.matcher(text).matches() ? 1 : 0;
       if (PHONE_NUMBER.matcher(text).matches()) {
         phoneNumberCount++;
@@ -173,7 +185,7 @@ final class ColumnProfile {
       if (firstRoundedInteger == null && isRoundedInteger(text)) {
         firstRoundedInteger = value;
       }
-      hasOnlyDigits &= WHOLE_NUMBER.matcher(text).matches();
+      hasOnlyDigits &= WHOLE_NUMBER.matcher(text).matches() || isRoundedInteger(text);
     }
     dates.addValue(value);
     datePrefixCount += DATE_PREFIX.matcher(text).lookingAt() ? 1 : 0;
@@ -218,6 +230,39 @@ final class ColumnProfile {
         && numbers.getAcceptedCount() + unitCount >= valueCount / 2;
   }
 
+  /** Returns whether a value with a decimal comma is no list, as 0,5 and 1.099,50 are not. */
+  boolean rulesOutLists() {
+    return declaredNumberStyle == NumberStyle.COMMA
+        || (provesDecimalComma()
+            && (hasCommaOutsideList || hasUnitWithDecimalComma || provesGrouping));
+  }
+
+  boolean hasRoundedInteger() {
+    return firstRoundedInteger != null;
+  }
+
+  /** Returns the error for a column whose numbers with a decimal comma are also lists. */
+  IllegalArgumentException createListError() {
+    Example value = Objects.requireNonNull(numbers.findProof(NumberStyle.COMMA));
+    return Messages.createFileError(
+        value.line(),
+        "column [%s] has %s, which can be a number or a list; pass %s for numbers, or give the type [keyword] with --mappings"
+            .formatted(
+                name, Messages.quoteValue(value.text()), NumberStyle.COMMA.describeOption(name)));
+  }
+
+  /** Returns whether only an option says that a value such as 13.405 has no decimal point. */
+  boolean hasUnprovenThousandsPoint() {
+    return declaredNumberStyle == null
+        && hasAmbiguousGrouping(NumberStyle.COMMA)
+        && !numbers.hasProvenSpelling();
+  }
+
+  private boolean hasAmbiguousGrouping(NumberStyle style) {
+    Example value = numbers.getFirstAmbiguous();
+    return value != null && style.hasGroupSeparator(value.text());
+  }
+
   /** Returns whether a number has a spelling that only a decimal point explains. */
   boolean provesDecimalPoint() {
     return numbers.isProven(NumberStyle.POINT) && numbers.getAcceptedCount() > valueCount / 2;
@@ -254,7 +299,7 @@ final class ColumnProfile {
                 .formatted(name));
         return "text";
       }
-      if (firstRoundedInteger != null) {
+      if (firstRoundedInteger != null && !hasOnlyDigits) {
         warnings.accept(
             describeValue(firstRoundedInteger)
                 + ", which a spreadsheet may have rounded; if it is a code, save the column as"
@@ -303,6 +348,13 @@ final class ColumnProfile {
   ValueParser selectNumberSpelling(@Nullable NumberStyle fileStyle, boolean defaultsToPoint) {
     if (fileStyle == null || declaredNumberStyle != null) {
       Spelling spelling = findInferredNumberStyle(defaultsToPoint);
+      if (spelling instanceof NumberStyle style
+          && hasAmbiguousGrouping(style)
+          && numbers.hasRareProofs()
+          && !provesGrouping) {
+        // One mistyped 12,5 must not turn each 1.234 into 1234.
+        throw numbers.createAmbiguityError(name);
+      }
       return spelling == null ? numbers.selectParser(name) : spelling;
     }
     Example contradiction = numbers.findProof(fileStyle.getOpposite());
@@ -320,6 +372,14 @@ final class ColumnProfile {
             && !numbers.hasProvenSpelling()
             && !hasComma;
     return usesDefault ? NumberStyle.POINT : numbers.resolveAmbiguity();
+  }
+
+  /** Returns the spelling that the whole file would give a further ambiguous number, if any. */
+  @Nullable Spelling findSubsetNumberStyle(boolean defaultsToPoint) {
+    Spelling spelling = findInferredNumberStyle(defaultsToPoint);
+    return spelling != null || declaredNumberStyle != null
+        ? spelling
+        : numbers.findSoleProvenSpelling();
   }
 
   private String describeValue(Example value) {

@@ -22,6 +22,10 @@ final class CsvColumns {
   private static final String ADDRESS_REASON =
       "have values like \"192.168.100.101\", which can be IP addresses or numbers";
 
+  private static final String ROUNDING_REASON =
+      "have values like \"4.00638E+12\", which can be numbers of the type [double], or codes that a"
+          + " spreadsheet has rounded and that the type [long] rejects";
+
   private final InputOptions options;
   private final Cells header;
   private final int idColumn;
@@ -79,7 +83,7 @@ final class CsvColumns {
           i,
           new ColumnTypes.Field(
               path,
-              Objects.requireNonNullElse(type, Column.NULL_TYPE),
+              Column.findConversionType(Objects.requireNonNullElse(type, Column.NULL_TYPE)),
               mappings.findGeoPoint(path),
               mappings.findDateFormat(path)));
     }
@@ -126,9 +130,12 @@ final class CsvColumns {
           }
         });
     Map<String, ObjectNode> definitions = newFields.completeDefinitions(namesByPath.keySet());
+    checkColumnOptions(fields);
+    checkFileStyle(fields);
     fields.forEach(
         (i, field) ->
             columns.put(i, new Column(field, profiles.get(i), fileStyle, defaultsToPoint)));
+    checkLists(fields, mappings);
     String datePattern = options.parseDatePatterns().fileValue();
     if (datePattern != null
         && profiles.stream().noneMatch(profile -> profile.getDates().matchesCustomStyle())) {
@@ -139,11 +146,67 @@ final class CsvColumns {
     return definitions;
   }
 
+  /** Throws if an option names a column with values that it would not convert. */
+  private void checkColumnOptions(Map<Integer, ColumnTypes.Field> fields) {
+    for (int i = 0; i < profiles.size(); i++) {
+      ColumnProfile profile = profiles.get(i);
+      String type = fields.containsKey(i) ? fields.get(i).type() : "keyword";
+      boolean ignoresSeparator = profile.hasDeclaredNumberStyle() && !Column.isNumeric(type);
+      boolean ignoresPattern = profile.getDates().hasColumnPattern() && !type.equals("date");
+      if ((ignoresSeparator || ignoresPattern) && profile.getFirstValue() != null) {
+        throw Messages.createFileError(
+            header.line(),
+            "%s names column [%s], which is loaded as [%s]; correct or remove the option, or give the field another type"
+                .formatted(
+                    ignoresSeparator ? NumberStyle.OPTION : DateStyle.OPTION,
+                    header.values().get(i),
+                    type));
+      }
+    }
+  }
+
+  /** An option for the whole file may be meant for a mileage of 45.000, and not for a latitude. */
+  private void checkFileStyle(Map<Integer, ColumnTypes.Field> fields) {
+    List<String> names =
+        fields.keySet().stream()
+            .filter(i -> Column.isNumeric(Objects.requireNonNull(fields.get(i)).type()))
+            .filter(i -> profiles.get(i).hasUnprovenThousandsPoint())
+            .map(header.values()::get)
+            .toList();
+    if (fileStyle == NumberStyle.COMMA && names.size() > 1) {
+      throw Messages.createFileError(
+          header.line(),
+          "the columns %s have only numbers like \"13.405\", which do not show that the option for the whole file fits each; pass an option for each column, as in %s or %s"
+              .formatted(
+                  names,
+                  NumberStyle.COMMA.describeOption(names.getFirst()),
+                  NumberStyle.POINT.describeOption(names.getLast())));
+    }
+  }
+
+  /** Throws if nothing in the file shows that a new column's "10,20" is a number. */
+  private void checkLists(Map<Integer, ColumnTypes.Field> fields, FieldMappings mappings) {
+    if (delimiter.equals(";")
+        || options.parseNumberStyles().fileValue() != null
+        || profiles.stream().anyMatch(ColumnProfile::rulesOutLists)) {
+      return;
+    }
+    fields.forEach(
+        (i, field) -> {
+          if (mappings.findType(field.name()) == null
+              && field.type().equals("double")
+              && profiles.get(i).provesDecimalComma()
+              && !profiles.get(i).provesDecimalPoint()) {
+            throw profiles.get(i).createListError();
+          }
+        });
+  }
+
   /**
    * Returns the options that make any subset of the rows read its ambiguous values as the whole
    * file does.
    */
-  List<String> listInferredOptions() {
+  List<String> listInferredOptions(FieldMappings mappings) {
     boolean hasOnlyPoints =
         defaultsToPoint
             && profiles.stream()
@@ -152,23 +215,27 @@ final class CsvColumns {
                         profile.hasComma()
                             || profile.findInferredNumberStyle(true) == NumberStyle.COMMA);
     List<String> arguments = new ArrayList<>();
-    for (int i = 0; i < profiles.size(); i++) {
-      String name = header.values().get(i);
-      Spelling numberStyle = profiles.get(i).findInferredNumberStyle(defaultsToPoint);
-      if (numberStyle != null && fileStyle == null && !hasOnlyPoints) {
-        arguments.add(numberStyle.describeOption(name));
-      }
-      Spelling dateStyle = profiles.get(i).getDates().findInferredSpelling();
-      if (dateStyle != null) {
-        arguments.add(dateStyle.describeOption(name));
-      }
-    }
+    findFields(mappings, _ -> {})
+        .forEach(
+            (i, field) -> {
+              Spelling spelling = null;
+              if (Column.isNumeric(field.type()) && fileStyle == null && !hasOnlyPoints) {
+                spelling = profiles.get(i).findSubsetNumberStyle(defaultsToPoint);
+              } else if (field.type().equals("date") && field.format() == null) {
+                spelling = profiles.get(i).getDates().findInferredSpelling();
+              }
+              if (spelling != null) {
+                arguments.add(spelling.describeOption(header.values().get(i)));
+              }
+            });
     return arguments;
   }
 
   /** Returns why the values do not show whether {@code inferredType} is correct, if they do not. */
   private @Nullable String findDecisionReason(String inferredType, ColumnProfile profile) {
-    if (inferredType.equals("text")
+    if (inferredType.equals("long") && profile.hasRoundedInteger()) {
+      return ROUNDING_REASON;
+    } else if (inferredType.equals("text")
         && profile.mayHoldAddresses()
         && profile.hasPrevailingNumbers()) {
       return ADDRESS_REASON;

@@ -83,8 +83,10 @@ final class CsvSource implements RowSource {
     long fitCount = 0;
     long misfitCount = 0;
     Cells firstMisfit = null;
+    BackslashEscapes escapes = new BackslashEscapes();
     for (Cells cells = reader.readCells(); cells != null; cells = reader.readCells()) {
       lastRecord = cells;
+      escapes.addRecord(cells);
       if (fitsHeader(cells)) {
         fitCount++;
         for (int i = 0; i < Math.min(profiles.size(), cells.values().size()); i++) {
@@ -94,6 +96,9 @@ final class CsvSource implements RowSource {
         firstMisfit = cells;
       }
       rowListener.run();
+    }
+    if (reader.getDelimiter() == '\t') {
+      escapes.checkAmbiguity();
     }
     if (firstMisfit != null && misfitCount > fitCount) {
       throw Messages.createFileError(
@@ -141,9 +146,9 @@ final class CsvSource implements RowSource {
   }
 
   @Override
-  public String describeSubsetOptions() {
-    List<String> arguments = columns.listInferredOptions();
-    return RowSource.super.describeSubsetOptions()
+  public String describeSubsetOptions(FieldMappings mappings) {
+    List<String> arguments = columns.listInferredOptions(mappings);
+    return RowSource.super.describeSubsetOptions(mappings)
         + (arguments.isEmpty() ? "" : " plus " + String.join(" ", arguments));
   }
 

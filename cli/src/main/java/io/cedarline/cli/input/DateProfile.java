@@ -38,6 +38,10 @@ final class DateProfile {
     return tally;
   }
 
+  boolean hasColumnPattern() {
+    return hasColumnPattern;
+  }
+
   boolean matchesCustomStyle() {
     return matchesCustomStyle;
   }
@@ -78,7 +82,7 @@ final class DateProfile {
     if (firstAmbiguousYear != null) {
       throw Messages.createFileError(
           firstAmbiguousYear.line(),
-          "column [%s] has %s, whose century is ambiguous; save the dates with four-digit years (yy in --date-format reads only 00 to 49, as 2000 to 2049)"
+          "column [%s] has %s, whose century is ambiguous; save the dates with four-digit years (yy in --date-format reads only 00 to 29, as 2000 to 2029)"
               .formatted(columnName, Messages.quoteValue(firstAmbiguousYear.text())));
     }
     Example contradiction =

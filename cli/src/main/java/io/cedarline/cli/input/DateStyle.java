@@ -56,10 +56,13 @@ final class DateStyle implements Spelling {
 
   /** Others, such as CST, IST and BST, stand for several zones. */
   private static final Pattern UNAMBIGUOUS_ABBREVIATION =
-      Pattern.compile("UTC|GMT|(P|M|E|AK|AE|AC|AW|NZ)[SD]T|[WCE]ES?T|MSK|JST|KST|HKT|SGT|HST");
+      Pattern.compile("UTC|GMT|(P|M|E|AK|AE|AC|AW|NZ)[SD]T|[WCE]ES?T|MSK|JST|KST|HKT|HST");
 
   /** The end of a range such as 10:00-12:00 has the syntax of an offset. */
   private static final Pattern TIME_RANGE = Pattern.compile(" \\d\\d?:\\d\\d ?-\\d\\d:\\d\\d$");
+
+  /** The JDK's English locale lacks this abbreviation. */
+  private static final Pattern SINGAPORE_TIME = Pattern.compile("(?i)\\bSGT\\b");
 
   private static final Pattern OFFSET_LETTER = Pattern.compile("[XxZzV]");
   private static final Pattern TWO_DIGIT_YEAR = Pattern.compile("(?<![yu])(yy|uu)(?![yu])");
@@ -67,8 +70,8 @@ final class DateStyle implements Spelling {
   /** These letters read 24 as the year 24. */
   private static final Pattern UNPADDED_YEAR = Pattern.compile("(?<![yu])([yu]|yyy|uuu)(?![yu])");
 
-  /** Spreadsheets read the years 50 to 99 as 19xx, and {@code java.time} as 20xx. */
-  private static final Pattern AMBIGUOUS_YEAR = Pattern.compile("20[5-9]\\d-");
+  /** Spreadsheets read the years from 30 or from 50 on as 19xx, and {@code java.time} as 20xx. */
+  private static final Pattern AMBIGUOUS_YEAR = Pattern.compile("20[3-9]\\d-");
 
   private final String pattern;
   private final Format format;
@@ -92,7 +95,9 @@ final class DateStyle implements Spelling {
   }
 
   @Override
-  public @Nullable JsonNode parseValue(String text) {
+  public @Nullable JsonNode parseValue(String cell) {
+    String text =
+        pattern.contains("z") ? SINGAPORE_TIME.matcher(cell).replaceAll("Asia/Singapore") : cell;
     ParsePosition position = new ParsePosition(0);
     TemporalAccessor parsed = (TemporalAccessor) format.parseObject(text, position);
     LocalDate date = parsed == null ? null : parsed.query(TemporalQueries.localDate());
@@ -123,7 +128,7 @@ final class DateStyle implements Spelling {
         : TextNode.valueOf(ISO_OFFSET_DATE_TIME.format(date.atTime(time).atOffset(offset)));
   }
 
-  /** Returns whether {@code text} is a date with a two-digit year from 50 to 99. */
+  /** Returns whether {@code text} is a date with a two-digit year from 30 to 99. */
   boolean hasAmbiguousCentury(String text) {
     return TWO_DIGIT_YEAR.matcher(pattern).find()
         && parseValue(text) instanceof TextNode date

@@ -12,8 +12,10 @@ import java.util.function.Consumer;
  * Rejects the JSON values that their field's type would change, and replaces zero dates by null.
  *
  * @param types take precedence over {@code mappings}, which lack the new fields
+ * @param dateFormats of the file's date fields, mapped or new, by path
  */
-record JsonConverter(ColumnTypes types, FieldMappings mappings) {
+record JsonConverter(
+    ColumnTypes types, FieldMappings mappings, Map<String, FieldDateFormat> dateFormats) {
   /** Returns whether a field of {@code type} may reject or replace a value of {@code kind}. */
   static boolean affects(String type, JsonKind kind) {
     return switch (kind) {
@@ -54,6 +56,12 @@ record JsonConverter(ColumnTypes types, FieldMappings mappings) {
 
   /** Throws for any other value that the field's type would change. */
   private boolean isMissingDate(String path, JsonNode value) {
+    FieldDateFormat dateFormat = dateFormats.get(path);
+    if (dateFormat != null && dateFormat.misreadsJsonValue(value.asText())) {
+      throw new InvalidValueException(
+          "field [%s] has %s, which its format would read as a time since 1970; write the date as in 2024-01-31, or give the field a format that reads it, such as [basic_date] or [epoch_second], with [_rollover]"
+              .formatted(path, Messages.quoteValue(value.asText())));
+    }
     ColumnTypes.Field field = types.fields().get(path);
     String type = field == null ? mappings.findType(path) : field.type();
     JsonKind kind = JsonKind.of(value);

@@ -144,6 +144,21 @@ final class JsonProfile {
     return type == null ? field.inferType(_ -> {}) : type;
   }
 
+  /** Returns the format that each date field has or will get. */
+  Map<String, FieldDateFormat> findDateFormats(FieldMappings mappings) {
+    Map<String, FieldDateFormat> formats = new LinkedHashMap<>();
+    for (String path : fields.keySet()) {
+      if ("date".equals(resolveType(path, mappings))) {
+        String pattern =
+            mappings.findType(path) == null
+                ? mappings.predictDefinition(path, "long").path("format").textValue()
+                : mappings.findDateFormat(path);
+        formats.put(path, new FieldDateFormat(pattern));
+      }
+    }
+    return formats;
+  }
+
   /** Returns the fields whose type rejects or changes one of their values. */
   ColumnTypes findColumnTypes(FieldMappings mappings) {
     Map<String, ColumnTypes.Field> types = new LinkedHashMap<>();

@@ -56,7 +56,8 @@ final class NdjsonSource implements RowSource {
 
   @Override
   public Map<String, ObjectNode> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
-    converter = new JsonConverter(findColumnTypes(mappings), mappings);
+    converter =
+        new JsonConverter(findColumnTypes(mappings), mappings, profile.findDateFormats(mappings));
     return profile.resolveFields(mappings, warnings);
   }
 

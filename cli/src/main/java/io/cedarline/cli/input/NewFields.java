@@ -107,7 +107,7 @@ public final class NewFields {
   }
 
   private static boolean fitsFormat(List<String> samples, String pattern) {
-    DateFormat format = Column.removeEpochFormats(pattern);
+    DateFormat format = FieldDateFormat.removeEpochFormats(pattern);
     return format != null
         && ColumnProfile.isPrevailing(
             samples.stream().filter(text -> format.tryParse(text).isPresent()).count(),

@@ -20,8 +20,10 @@ enum NumberStyle implements Spelling {
   private static final Pattern NON_DIGIT = Pattern.compile("\\D");
 
   private final Pattern pattern;
+  private final char groupSeparator;
 
   NumberStyle(char decimalSeparator, char groupSeparator) {
+    this.groupSeparator = groupSeparator;
     pattern =
         Pattern.compile(
             "(?:\\+|(?<minus>[-\u2212]))?(?=[%1$s]?\\d)(?<whole>\\d*|[1-9]\\d{0,2}(?<group>[%2$s '\u2019])\\d{3}(?:\\k<group>\\d{3})*)(?:[%1$s](?<fraction>\\d+))?(?<exponent>[eE](?:[-+]?\\d{1,2}|-\\d{3}))?"
@@ -35,6 +37,10 @@ enum NumberStyle implements Spelling {
       default ->
           throw new IllegalArgumentException(OPTION + " (" + name + ") must be point or comma");
     };
+  }
+
+  boolean hasGroupSeparator(String number) {
+    return number.indexOf(groupSeparator) >= 0;
   }
 
   NumberStyle getOpposite() {

@@ -49,7 +49,7 @@ public interface RowSource {
   String formatHeader();
 
   /** Describes the options with which some of the records are read as in the whole file. */
-  default String describeSubsetOptions() {
+  default String describeSubsetOptions(FieldMappings mappings) {
     return "the same options";
   }
 }

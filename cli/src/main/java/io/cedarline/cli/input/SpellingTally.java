@@ -13,12 +13,16 @@ final class SpellingTally {
   /** A value, and the line that it is on. */
   record Example(long line, String text) {}
 
+  private static final int AMBIGUOUS_VALUES_PER_PROOF = 10;
+
   private final List<? extends Spelling> spellings;
 
   /** For each spelling, the first value that no other accepts. */
   private final Map<Spelling, Example> proofs = new LinkedHashMap<>();
 
   private long acceptedCount;
+  private long proofCount;
+  private long ambiguousCount;
   private @Nullable Example firstMisfit;
   private @Nullable Example firstAmbiguous;
 
@@ -36,8 +40,10 @@ final class SpellingTally {
     acceptedCount++;
     if (readings.size() == 1) {
       proofs.putIfAbsent(readings.keySet().iterator().next(), value);
-    } else if (firstAmbiguous == null && readings.values().stream().distinct().count() > 1) {
-      firstAmbiguous = value;
+      proofCount++;
+    } else if (readings.values().stream().distinct().count() > 1) {
+      firstAmbiguous = Objects.requireNonNullElse(firstAmbiguous, value);
+      ambiguousCount++;
     }
     return true;
   }
@@ -79,6 +85,16 @@ final class SpellingTally {
     return proofs.get(spelling);
   }
 
+  /** Returns the proven spelling, if there is exactly one. */
+  @Nullable Spelling findSoleProvenSpelling() {
+    return proofs.size() == 1 ? proofs.keySet().iterator().next() : null;
+  }
+
+  /** Returns whether so few values prove a spelling that they may be typing errors. */
+  boolean hasRareProofs() {
+    return proofCount * AMBIGUOUS_VALUES_PER_PROOF <= ambiguousCount;
+  }
+
   boolean hasProvenSpelling() {
     return !proofs.isEmpty();
   }
@@ -102,13 +118,17 @@ final class SpellingTally {
     if (spelling != null) {
       return spelling;
     }
-    throw Messages.createFileError(
-        firstAmbiguous.line(),
+    throw createAmbiguityError(columnName);
+  }
+
+  /** Some value must be ambiguous. */
+  IllegalArgumentException createAmbiguityError(String columnName) {
+    Example value = Objects.requireNonNull(firstAmbiguous);
+    return Messages.createFileError(
+        value.line(),
         "column [%s] has the ambiguous value %s; pass %s"
             .formatted(
-                columnName,
-                Messages.quoteValue(firstAmbiguous.text()),
-                describeChoices(columnName, firstAmbiguous)));
+                columnName, Messages.quoteValue(value.text()), describeChoices(columnName, value)));
   }
 
   /** Returns the error for a {@code value} that disproves the option for the whole file. */

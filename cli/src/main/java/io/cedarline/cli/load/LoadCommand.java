@@ -169,7 +169,8 @@ public final class LoadCommand implements Callable<Integer> {
       }
       store.writeCheckpoint(checkpoint);
       rejectedRows.deletePartialFile();
-      return reportOutcome(checkpoint, rejectedRows.getPath(), source);
+      return reportOutcome(
+          checkpoint, rejectedRows.getPath(), source.describeSubsetOptions(description.mappings()));
     }
   }
 
@@ -204,7 +205,7 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   /** Returns the exit code. */
-  private int reportOutcome(Checkpoint checkpoint, Path rejectedRowPath, RowSource source) {
+  private int reportOutcome(Checkpoint checkpoint, Path rejectedRowPath, String subsetOptions) {
     long rejectedCount = checkpoint.getRecord().rejectedRows();
     // A command with another state directory may have finished the load.
     RowCounts counts =
@@ -214,7 +215,7 @@ public final class LoadCommand implements Callable<Integer> {
     if (Files.exists(rejectedRowPath)) {
       printResult(
           "The rejected rows are in [%s]. Correct that file, and load it with %s and --append."
-              .formatted(rejectedRowPath, source.describeSubsetOptions()));
+              .formatted(rejectedRowPath, subsetOptions));
     }
     printResult(
         String.format(

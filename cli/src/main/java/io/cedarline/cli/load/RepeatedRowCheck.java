@@ -94,7 +94,7 @@ record RepeatedRowCheck(
                     .formatted(
                         writeRows(
                             "new-rows-" + contentHash, line -> !lines.get(line), loadedHashes),
-                        source.describeSubsetOptions(),
+                        source.describeSubsetOptions(mappings),
                         repeats.hasSurplusRows()
                             ? " and --allow-duplicates, because it has further copies of repeated"
                                 + " rows"

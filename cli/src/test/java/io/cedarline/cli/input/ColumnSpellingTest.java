@@ -105,7 +105,8 @@ class ColumnSpellingTest extends InputFixture {
   void aSubsetOfAFileWithBothSeparatorsKeepsItsValues() throws IOException {
     String subset = "price,lat,day~1.200,13.405,01/02/2024";
     String advice =
-        scanFile(writeContent(subset + "~'12,50',52.52,25/12/2024")).describeSubsetOptions();
+        scanFile(writeContent(subset + "~'12,50',52.52,25/12/2024"))
+            .describeSubsetOptions(new FieldMappings(parseJson(mappings)));
     String[] options = advice.replace("the same options plus ", "").replace("'", "").split(" ", -1);
     assertThat(readContent(subset, options))
         .containsExactly("index {} {'price':1200,'lat':13.405,'day':'2024-02-01'}");

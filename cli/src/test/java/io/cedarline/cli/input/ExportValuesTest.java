@@ -137,9 +137,9 @@ class ExportValuesTest extends InputFixture {
   @Test
   void reportsAnIntegerThatASpreadsheetRounded() throws IOException {
     mappings = "{'properties':{'barcode':{'type':'long'}}}";
-    assertThat(readContent("barcode;code~4,00638E+12;4E+12~1e+11;1~1,23456789012E+11;2~1E+05;3"))
+    assertThat(readContent("barcode;code~4,00638E+12;4E+12~1e+11;1,5~1,23456789012E+11;2~1E+05;3"))
         .endsWith(
-            "index {} {'barcode':100000000000,'code':1}",
+            "index {} {'barcode':100000000000,'code':1.5}",
             "index {} {'barcode':123456789012,'code':2}",
             "index {} {'barcode':100000,'code':3}")
         .first()
@@ -198,8 +198,8 @@ class ExportValuesTest extends InputFixture {
 
   @Test
   void stopsAtATwoDigitYearThatCanBeInEitherCentury() throws IOException {
-    assertThat(readContent("at,note~1/31/24,a~1/31/49,1/31/85", "--date-format", "M/d/yy"))
-        .endsWith("index {} {'at':'2049-01-31','note':'1/31/85'}");
+    assertThat(readContent("at,note~1/31/24,a~1/31/29,1/31/85", "--date-format", "M/d/yy"))
+        .endsWith("index {} {'at':'2029-01-31','note':'1/31/85'}");
     assertThat(readContent("at~1/31/2085", "--date-format", "M/d/yyyy"))
         .containsExactly("index {} {'at':'2085-01-31'}");
     assertThatThrownBy(() -> readContent("at~1/31/24~1/31/85", "--date-format", "M/d/yy"))
@@ -223,9 +223,13 @@ class ExportValuesTest extends InputFixture {
 
   @Test
   void aSubsetOfTheRowsNeedsTheDecimalCommaThatOtherRowsProved() throws IOException {
-    assertThat(scanFile(writeContent("name,price~a,'12,50'~b,1.200")).describeSubsetOptions())
+    assertThat(
+            scanFile(writeContent("name,price~a,'12,50'~b,1.200"))
+                .describeSubsetOptions(new FieldMappings(parseJson(mappings))))
         .contains("--decimal-separator 'price=comma'");
-    assertThat(scanFile(writeContent("name,price~a,12.50~b,1.200")).describeSubsetOptions())
+    assertThat(
+            scanFile(writeContent("name,price~a,12.50~b,1.200"))
+                .describeSubsetOptions(new FieldMappings(parseJson(mappings))))
         .isEqualTo("the same options");
   }
 }

@@ -1,0 +1,166 @@
+package io.cedarline.cli.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value is loaded as it is meant or refused, and an option is applied or refused. */
+class ExactValuesTest extends InputFixture {
+  private void mapField(String type) {
+    mappings = "{'properties':{'a':{'type':'" + type + "'}}}";
+  }
+
+  private void mapDateField(String format) {
+    mapField("date','format':'" + format);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"search_as_you_type", "completion", "a_later_type"})
+  void aTypeWithoutAConversionKeepsItsText(String type) throws IOException {
+    mapField(type);
+    assertThat(readContent("a~Lego™ Nº5…~Nan"))
+        .containsExactly("index {} {'a':'Lego™ Nº5…'}", "index {} {'a':'Nan'}");
+  }
+
+  @Test
+  void aRankFeatureIsANumber() throws IOException {
+    mapField("rank_feature");
+    assertThat(readContent("a;b~12.500;x", "--decimal-separator=a=comma"))
+        .containsExactly("index {} {'a':12500,'b':'x'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MM/dd/yyyy, a=dd/MM/yyyy, 01/02/2024, 02/01/2024",
+    "MM/dd/yyyy, a=dd/MM/yyyy, 2024-02-01, 02/01/2024",
+    "MM/dd/yyyy, M/d/yyyy, 1/2/2024, 01/02/2024",
+    "MM/dd/yyyy, yyyyMMdd, 01/02/2024, 01/02/2024",
+    "epoch_second, a=yyyyMMdd, 20240131, 1706659200",
+    "strict_date_optional_time||epoch_second, yyyyMMdd, 20240131, 2024-01-31",
+    "yyyy/MM/dd||epoch_millis, a=d.M.yyyy, 31.1.2024 10:00, 1706695200000"
+  })
+  void aDateFormatAppliesToAFieldWithItsOwnFormat(
+      String format, String option, String cell, String expected) throws IOException {
+    mapDateField(format);
+    assertThat(readContent("a~" + cell, "--date-format=" + option))
+        .containsExactly("index {} {'a':'" + expected + "'}");
+  }
+
+  @Test
+  void aFieldsFormatDropsNoTimeAndIsNotOverruledByTheOptionForTheFile() throws IOException {
+    mapDateField("MM/dd/yyyy");
+    assertThat(readContent("a~31.1.2024 10:00", "--date-format=a=d.M.yyyy").getFirst())
+        .startsWith("line 2");
+    assertThatThrownBy(() -> readContent("a~01/02/2024", "--date-format=d/M/yyyy"))
+        .hasMessageContainingAll("2024-02-01", "[MM/dd/yyyy]", "No row was written");
+    String content = "a~" + "01/01/2024~".repeat(200) + "01/02/2024";
+    assertThat(readContent(content, "--date-format=d/M/yyyy").getLast()).startsWith("line 202");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "keyword, --decimal-separator=a=comma",
+    "long, --date-format=a=yyyyMMdd",
+    "date, --decimal-separator=a=point"
+  })
+  void refusesAnOptionThatItsColumnWouldIgnore(String type, String option) throws IOException {
+    mapField(type);
+    assertThatThrownBy(() -> readContent("a,b~20240131,1", option))
+        .hasMessageContainingAll("column [a]", "[" + type + "]", "No row was written");
+    assertThat(readContent("a,b~,1", option)).containsExactly("index {} {'b':1}");
+  }
+
+  @Test
+  void theOptionsForASubsetNameEachProvenSeparatorOfANumericField() throws IOException {
+    mapField("keyword");
+    RowSource source = scanFile(writeContent("a,b~'1,5','12,50'~1.200,'7,99'~1,1.250 EUR"));
+    assertThat(source.describeSubsetOptions(new FieldMappings(parseJson(mappings))))
+        .isEqualTo("the same options plus --decimal-separator 'b=comma'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "20240131, date, false",
+    "\"20240131\", date, false",
+    "20240131103000, date, false",
+    "1706697000, date, false",
+    "45322, date, false",
+    "20240131, strict_date_optional_time||epoch_second, false",
+    "1706697000, strict_date_optional_time||epoch_second, true",
+    "20240131, basic_date||epoch_millis, true",
+    "20240131, epoch_millis, true",
+    "1706697000000, date, true",
+    "86400000, date, true",
+    "-315619200000, date, true",
+    "0, date, true"
+  })
+  void aJsonNumberIsNoTimeIn1970UnlessItsFormatSaysSo(String value, String format, boolean isLoaded)
+      throws IOException {
+    if (format.equals("date")) {
+      mapField("date");
+    } else {
+      mapDateField(format);
+    }
+    assertThat(readContent("{'a':" + value + "}").getFirst())
+        .startsWith(isLoaded ? "index" : "line 1");
+  }
+
+  @Test
+  void aCompactDateInANewJsonFieldOfDatesIsRejected() throws IOException {
+    assertThat(readContent("{'a':20240131}~" + "{'a':'2024-01-31'}~".repeat(3)).getFirst())
+        .contains("line 1", "1970");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+a,b~'10,20',x~'30,40',y    | --skip-lines=0            | can be a number or a list
+a~8/5/45                   | --date-format=d/M/yy      | century
+a\tb~one\\ntwo\t\\N        | --skip-lines=0            | can begin an escape
+a;b~45.000;13.405          | --decimal-separator=comma | an option for each column
+a~4.00638E+12~400638133394 | --skip-lines=0            | a spreadsheet has rounded
+""")
+  void stopsInsteadOfGuessing(String content, String option, String expectedText) {
+    assertThatThrownBy(() -> readContent(content, option))
+        .hasMessageContainingAll(expectedText, "No row was written");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+a,b~'10,20','7,05'          | {'a':10.2,'b':7.05}
+a;b~10,20;x                 | {'a':10.2,'b':'x'}
+a\tb~C:\\new\\Users\t\\N    | {'a':'C:\\\\new\\\\Users'}
+a\tb~C:\\new\tx             | {'a':'C:\\\\new','b':'x'}
+a~4471e2~4472               | {'a':'4471e2'}
+""")
+  void aFileWithEvidenceNeedsNoOption(String content, String expectedDocument) throws IOException {
+    assertThat(readContent(content)).startsWith("index {} " + expectedDocument);
+  }
+
+  @Test
+  void aRareDecimalCommaDoesNotScaleItsColumn() throws IOException {
+    String content = "a;b~" + "1.234;x~".repeat(10);
+    assertThatThrownBy(() -> readContent(content + "12,5;x"))
+        .hasMessageContainingAll("ambiguous", "'a=point'");
+    assertThat(readContent(content + "1.012,5;x")).startsWith("index {} {'a':1234,'b':'x'}");
+    assertThat(readContent(content + "12.5;x")).startsWith("index {} {'a':1.234,'b':'x'}");
+  }
+
+  @Test
+  void readsSingaporeTime() throws IOException {
+    assertThat(readContent("a~2024-01-31 10:00 SGT", "--date-format=yyyy-MM-dd HH:mm z"))
+        .containsExactly("index {} {'a':'2024-01-31T10:00:00+08:00'}");
+  }
+}
