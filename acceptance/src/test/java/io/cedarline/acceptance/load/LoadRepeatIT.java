@@ -158,6 +158,36 @@ class LoadRepeatIT {
     assertOneEventForEachRow();
   }
 
+  /** The record's request times out, and the first bulk is applied without a response. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileWithIdsThatBeganWithoutAMetadataMajorityIsRecordedLater(boolean appliesRecord)
+      throws IOException {
+    writeFile(formatRows(INCREMENT));
+    HttpHandler outage =
+        exchange -> {
+          String path = exchange.getRequestURI().getPath();
+          if (path.startsWith("/_loads/")) {
+            if (appliesRecord) {
+              FaultProxy.forwardRequest(cluster, exchange);
+            }
+            HttpHandlers.of(504, Headers.of(), "{}").handle(exchange);
+          } else if (path.endsWith("_bulk")) {
+            loads.createInterruption(true).handle(exchange);
+          } else {
+            FaultProxy.forwardExchange(cluster, exchange);
+          }
+        };
+    try (FaultProxy proxy = new FaultProxy(cluster, "", 0, outage)) {
+      assertExit(
+          loads.runCommand(proxy.getUrl(), file, index, "--retry-timeout=1s"), 1, "interrupted");
+    }
+    assertExit(runLoad(), 0, "17 written");
+    loads.discardCheckpoints();
+    assertExit(runLoad(), 0, "nothing is sent");
+    assertOneEventForEachRow();
+  }
+
   @Test
   void aNewFileWithIdsNeedsNoOptionBesideAnUnfinishedOne() throws IOException {
     writeFile(formatRows(INCREMENT));

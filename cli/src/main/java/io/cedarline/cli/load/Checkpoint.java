@@ -49,7 +49,9 @@ record Checkpoint(
   Checkpoint mergeRecord(LoadRecord record) {
     LoadState newState = state.withRecord(record, state.kind());
     LoadProgress progress = record.progress();
-    if (progress == null || progress.firstRow() < firstRow) {
+    if (progress == null
+        || progress.firstRow() < firstRow
+        || (progress.firstRow() == firstRow && progress.endRow() < endRow)) {
       return withState(newState);
     }
     return new Checkpoint(

@@ -14,6 +14,7 @@ import io.cedarline.metadata.index.RecordLoads;
 import io.cedarline.metadata.state.LoadRecord;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,26 +50,53 @@ record IndexContents(ApiClient client, RetryPolicy retryPolicy, String name, UUI
         body.path("restored_from").valueStream().map(id -> UUID.fromString(id.asText())).toList());
   }
 
+  /** A change of the records got no answer from the metadata group, and may still apply. */
+  static final class MetadataUnavailableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    MetadataUnavailableException(ApiResponse response) {
+      super("cannot store the record of the load: " + response + ". Run the same command again.");
+    }
+  }
+
   /** Returns false if the load is new to the index, whose last is not {@code ifLastLoadId}. */
   boolean tryStoreRecord(LoadRecord record, @Nullable UUID ifLastLoadId) throws IOException {
+    return trySendChange(
+        "?timeout=" + client.formatServerTimeout(),
+        formatRecord(record, ifLastLoadId),
+        retryPolicy);
+  }
+
+  /** Makes attempts of one second, for at most {@code timeout}. */
+  boolean tryStoreRecord(LoadRecord record, @Nullable UUID ifLastLoadId, Duration timeout)
+      throws IOException {
+    return trySendChange(
+        "?timeout=1s",
+        formatRecord(record, ifLastLoadId),
+        RetryPolicy.withTimeout(Collections.min(List.of(timeout, retryPolicy.timeout()))));
+  }
+
+  private static JsonNode formatRecord(LoadRecord record, @Nullable UUID ifLastLoadId) {
     ObjectNode body = Json.MAPPER.valueToTree(Map.of("loads", List.of(record)));
-    if (ifLastLoadId != null) {
-      body.put("if_last_load_id", ifLastLoadId.toString());
-    }
-    return trySendChange("/_loads/" + uuid, body);
+    return ifLastLoadId == null ? body : body.put("if_last_load_id", ifLastLoadId.toString());
   }
 
   /** Returns false unless the index has the preceding revision of the record's progress. */
   boolean tryStoreProgress(LoadRecord record) throws IOException {
     return trySendChange(
-        "/_loads/" + uuid + "/" + record.loadId(), Json.MAPPER.valueToTree(record.progress()));
+        "/" + record.loadId() + "?timeout=" + client.formatServerTimeout(),
+        Json.MAPPER.valueToTree(record.progress()),
+        retryPolicy);
   }
 
-  private boolean trySendChange(String path, JsonNode body) throws IOException {
+  private boolean trySendChange(String pathSuffix, JsonNode body, RetryPolicy policy)
+      throws IOException {
     ApiResponse response =
-        sendRequest("POST", path + "?timeout=" + client.formatServerTimeout(), body);
+        client.sendWithRetries("POST", "/_loads/" + uuid + pathSuffix, body.toString(), policy);
     if (response.status() == RecordLoads.CONFLICT.status()) {
       return false;
+    } else if (response.status() == 503 || response.status() == 504) {
+      throw new MetadataUnavailableException(response);
     }
     response.checkSuccess();
     return true;

@@ -10,7 +10,6 @@ import io.cedarline.client.http.RetryPolicy;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.launcher.support.ConnectionOptions;
 import io.cedarline.launcher.support.ProgressBar;
-import io.cedarline.metadata.state.LoadRecord;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -109,14 +108,16 @@ public final class LoadCommand implements Callable<Integer> {
       if (featureLevel < FeatureLevel.THIRD && source.needsIds()) {
         store.acquireLock("unrecorded-load");
       }
-      Checkpoint checkpoint =
-          new LoadPlanner(request, contents, store, featureLevel)
-              .findStart(
-                  source.needsIds()
-                      ? new DerivedIdPlanner(request, input, contents, store, repeatedRows)
-                          ::planLoad
-                      : new OwnIdPlanner(request, source, contents, store)::planLoad,
-                  () -> addNewFields(request));
+      LoadPlanner planner =
+          new LoadPlanner(
+              request, contents, store, featureLevel, source.needsIds(), this::printWarning);
+      LoadPlanner.Start start =
+          planner.findStart(
+              source.needsIds()
+                  ? new DerivedIdPlanner(request, input, contents, store, repeatedRows)::planLoad
+                  : new OwnIdPlanner(request, source, contents, store)::planLoad,
+              () -> addNewFields(request));
+      Checkpoint checkpoint = start.checkpoint();
       if (description.alias() != null) {
         checkpoint = checkpoint.withState(checkpoint.state().withAlias(description.alias()));
       }
@@ -140,7 +141,7 @@ public final class LoadCommand implements Callable<Integer> {
             new BatchWriter(
                 store,
                 contents,
-                featureLevel >= FeatureLevel.FOURTH,
+                start.isRecorded() && featureLevel >= FeatureLevel.FOURTH,
                 checkpoint,
                 sender,
                 sendOptions,
@@ -162,11 +163,8 @@ public final class LoadCommand implements Callable<Integer> {
       }
       if (!isComplete) {
         checkpoint = checkpoint.markComplete();
-        if (featureLevel >= FeatureLevel.THIRD
-            && checkpoint.state().kind() != LoadState.Kind.LEGACY) {
-          recordCompletion(contents, checkpoint.getRecord());
-        }
       }
+      planner.recordCompletion(start, checkpoint.getRecord());
       store.writeCheckpoint(checkpoint);
       rejectedRows.deletePartialFile();
       return reportOutcome(
@@ -194,14 +192,6 @@ public final class LoadCommand implements Callable<Integer> {
     BitSet supersededRows = SupersededRows.findRows(source, rejectedRows, this::printWarning);
     file.checkUnchanged();
     return supersededRows;
-  }
-
-  private static void recordCompletion(IndexContents index, LoadRecord record) throws IOException {
-    if (!index.tryStoreRecord(record, record.loadId())) {
-      throw new IOException(
-          "all rows were sent, but another command has restarted this load or deleted its record."
-              + " If it had other options, the documents may be a mixture of both.");
-    }
   }
 
   /** Returns the exit code. */

@@ -1,55 +1,112 @@
 package io.cedarline.cli.load;
 
+import io.cedarline.cli.load.IndexContents.MetadataUnavailableException;
 import io.cedarline.cli.load.LoadState.Kind;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.state.LoadRecord;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IORunnable;
 
 /**
- * Finds where a command begins, and gives the index the record of its load. Of two commands that
+ * Finds where a command begins, and keeps the index's record of its load. Of two commands that
  * begin at once, one plans again with the record of the other. One thread owns it.
+ *
+ * @param needsRecord if not, a file that has no record is loaded without a metadata majority too
  */
 record LoadPlanner(
-    LoadRequest request, IndexContents index, CheckpointStore store, int featureLevel) {
+    LoadRequest request,
+    IndexContents index,
+    CheckpointStore store,
+    int featureLevel,
+    boolean needsRecord,
+    Consumer<String> warnings) {
+  /** It outlasts an election of the metadata leader. */
+  private static final Duration OPTIONAL_RECORD_TIMEOUT = Duration.ofSeconds(15);
+
+  /** {@code isRecorded} says whether the index has the record of the checkpoint's load. */
+  record Start(Checkpoint checkpoint, boolean isRecorded) {}
+
   /**
    * @param planner returns the start for the index's records, or throws to refuse the load
    * @param preparation runs before a new load is recorded, so that its failure leaves no record
    */
-  Checkpoint findStart(
-      IOFunction<IndexContents.Records, Checkpoint> planner, IORunnable preparation)
+  Start findStart(IOFunction<IndexContents.Records, Checkpoint> planner, IORunnable preparation)
       throws IOException {
     if (featureLevel < FeatureLevel.THIRD) {
-      return planner.apply(new IndexContents.Records(List.of(), List.of()));
+      return new Start(planner.apply(new IndexContents.Records(List.of(), List.of())), false);
     }
     while (true) {
       IndexContents.Records records = index.fetchRecords();
       Checkpoint start = planner.apply(records);
       UUID loadId = start.getRecord().loadId();
       if (start.state().kind() == Kind.LEGACY) {
-        return start;
+        return new Start(start, false);
       }
       if (records.loads().stream().anyMatch(record -> record.loadId().equals(loadId))) {
-        return start.markRecorded();
+        return new Start(start.markRecorded(), true);
       }
-      if (!start.getRecord().complete()) {
-        request.file().checkUnchanged();
-        preparation.run();
-        if (start.endRow() == 0) {
-          // A record without progress cannot be resumed without a checkpoint.
-          start = start.withState(start.state().withRecord(start.getRecord(), Kind.RECORDED));
-          store.writeCheckpoint(start);
+      Checkpoint recorded = start.getRecord().complete() ? start : prepareLoad(start, preparation);
+      UUID lastId = LoadRecord.findLastId(records.loads());
+      boolean isOptional =
+          !needsRecord && records.loads().stream().noneMatch(request::hasContentOf);
+      try {
+        if (isOptional
+            ? index.tryStoreRecord(recorded.getRecord(), lastId, OPTIONAL_RECORD_TIMEOUT)
+            : index.tryStoreRecord(recorded.getRecord(), lastId)) {
+          return new Start(recorded.markRecorded(), true);
         }
-        if (featureLevel >= FeatureLevel.FOURTH) {
-          start = start.advanceProgress();
+      } catch (MetadataUnavailableException e) {
+        if (!isOptional) {
+          throw e;
         }
+        return new Start(start, false);
       }
-      if (index.tryStoreRecord(start.getRecord(), LoadRecord.findLastId(records.loads()))) {
-        return start.markRecorded();
+    }
+  }
+
+  private Checkpoint prepareLoad(Checkpoint start, IORunnable preparation) throws IOException {
+    request.file().checkUnchanged();
+    preparation.run();
+    Checkpoint prepared = start;
+    if (start.endRow() == 0) {
+      // A record without progress cannot be resumed without a checkpoint.
+      prepared = start.withState(start.state().withRecord(start.getRecord(), Kind.RECORDED));
+      store.writeCheckpoint(prepared);
+    }
+    return featureLevel < FeatureLevel.FOURTH ? prepared : prepared.advanceProgress();
+  }
+
+  /** Gives the index the complete {@code record} of the load that began at {@code start}. */
+  void recordCompletion(Start start, LoadRecord record) throws IOException {
+    if (start.isRecorded()) {
+      if (!start.checkpoint().getRecord().complete()
+          && !index.tryStoreRecord(record, record.loadId())) {
+        throw new IOException(
+            "all rows were sent, but another command has restarted this load or deleted its record."
+                + " If it had other options, the documents may be a mixture of both.");
       }
+    } else if (featureLevel >= FeatureLevel.THIRD && !needsRecord && !tryAddRecord(record)) {
+      warnings.accept(
+          "the index could not record this load, as without a metadata majority. Run the same"
+              + " command again later; until then, another --state-directory would repeat the"
+              + " file.");
+    }
+  }
+
+  private boolean tryAddRecord(LoadRecord record) throws IOException {
+    List<LoadRecord> records = index.fetchRecords().loads();
+    try {
+      return records.stream()
+              .noneMatch(
+                  other -> request.hasContentOf(other) && !other.loadId().equals(record.loadId()))
+          && index.tryStoreRecord(record, LoadRecord.findLastId(records), Duration.ZERO);
+    } catch (MetadataUnavailableException _) {
+      return false;
     }
   }
 }
