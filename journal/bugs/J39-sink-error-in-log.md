@@ -42,6 +42,6 @@ From level 4, a node with the key replaces each plain credential in the cluster 
 That removes it from `cluster-state` on every node, and from every later metadata replica. A node without that key then cannot deliver, and says so.
 `SinkAuthorityIT.encryptsTheCredentialsThatWereStoredAsPlainText` shows it.
 
-The metadata replicas still have the plain text in old log entries, and in their snapshot for up to 128 more entries. Erasing the entries is possible, but was not built. It needs a
+The metadata replicas still have the plain text in old log entries (`security/plain_sink_credentials_remain_in_log.py`), and in their snapshot for up to 128 more entries. Erasing the entries is possible, but was not built. It needs a
 logged record that seals the group's segment, because recovery must assign the same segments, an overwrite of the write-ahead log's dead frames, and a durable
 note that repeats both after a crash. Even then, freed blocks and earlier volume snapshots would have the credential, so only its replacement at the sink ends the exposure.

@@ -207,6 +207,28 @@ class RestoredEventsTest {
   }
 
   @Test
+  void firstRestoreWithEventsLeftStopsOnceASecondHoldsTheMarker() {
+    setSourceCursor(HashRange.ALL, 10);
+    ModelCluster firstCluster = cluster;
+    ConsumerConfig first =
+        cluster
+            .addConsumer("pricing", true, Origin.CLIENT)
+            .withFormerFeeds(List.of(createFeed(SOURCE, SOURCE.consumerUuid(), false)));
+    cluster.commitRestoredEvents(SOURCE, 10, 50);
+    assertThat(countEventsAfter(first)).isEqualTo(50);
+    assertThat(countEventsAfter(decide(restoreForSink(false), Action.REPLAY))).isEqualTo(170);
+
+    firstCluster.sink.getTopic("pricing").restoreBackup(topic.createBackup());
+    cluster = firstCluster;
+    topic = cluster.sink.getTopic("pricing");
+    cluster.restartNode(0);
+    cluster.commitRestoredEvents(SOURCE, 60, 50);
+
+    assertThat(countEventsAfter(first)).isEqualTo(170);
+    assertThat(getError(first)).contains("another restore");
+  }
+
+  @Test
   void restoreStoresNoFenceThatThePreviousReleaseCouldRead() {
     cluster
         .getRuntime(0)
