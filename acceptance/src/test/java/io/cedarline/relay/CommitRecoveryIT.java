@@ -35,6 +35,7 @@ class CommitRecoveryIT {
 
   private RelayConfig config;
   private CursorLog cursors;
+  private String topicId;
   private List<OpenTransaction> reportedTransactions = List.of();
   @AutoClose private KafkaConnection kafka;
   @AutoClose private Producer<byte[], byte[]> producer;
@@ -56,6 +57,7 @@ class CommitRecoveryIT {
     // These calls wait until the broker knows the topics.
     producer.partitionsFor(topic);
     producer.partitionsFor(config.getCursorTopic());
+    topicId = kafka.getTopics().fetchTopicId();
     producer.initTransactions();
     producer.beginTransaction();
     writeCursor();
@@ -81,7 +83,7 @@ class CommitRecoveryIT {
 
   /** Commits the cursor at offset 0 with one event, as a relay that is killed before its check. */
   private EventOffsets commitPage() throws Exception {
-    EventOffsets offsets = EventOffsets.of("id", List.of(writeEvent()), null);
+    EventOffsets offsets = EventOffsets.of(topicId, List.of(writeEvent()), null);
     producer.send(cursors.createOffsetsRecord(offsets)).get();
     producer.commitTransaction();
     kafka.getTransactions().awaitCommitCompletion();
@@ -124,7 +126,7 @@ class CommitRecoveryIT {
   void anExpiredPageWithAConfirmedMarkerWasDelivered() throws Exception {
     producer.abortTransaction();
     SessionProducer session = new SessionProducer(producer, config, kafka.getTransactions());
-    new PageWriter(session, cursors, "id", 1, CursorLog.NO_OFFSET)
+    new PageWriter(session, cursors, kafka.getTopics(), topicId, 1, CursorLog.NO_OFFSET)
         .commitEvents(
             CURSOR, List.of(new ProducerRecord<>(config.topic(), new byte[1], new byte[1])), null);
     expireEvents();
@@ -138,7 +140,7 @@ class CommitRecoveryIT {
         new ProducerState(0, 0, 0, 0, OptionalInt.empty(), OptionalLong.of(writeEvent().offset()));
     reportedTransactions = List.of(new OpenTransaction(getEventPartition(), staleState));
     producer
-        .send(cursors.createOffsetsRecord(EventOffsets.of("id", List.of(writeEvent()), null)))
+        .send(cursors.createOffsetsRecord(EventOffsets.of(topicId, List.of(writeEvent()), null)))
         .get();
     producer.abortTransaction();
     assertThat(recoverState().cursor()).isNull();
@@ -154,7 +156,7 @@ class CommitRecoveryIT {
 
   @Test
   void aConfirmedCursorSurvivesTheRemovalOfItsAbortedRecords() throws Exception {
-    EventOffsets offsets = EventOffsets.of("id", List.of(writeEvent()), null);
+    EventOffsets offsets = EventOffsets.of(topicId, List.of(writeEvent()), null);
     long lastOffset = producer.send(cursors.createOffsetsRecord(offsets)).get().offset();
     cursors.writeConfirmation(0, CURSOR, 1, offsets);
     producer.abortTransaction();
@@ -211,7 +213,7 @@ class CommitRecoveryIT {
   private void commitEmptyPageAndBeginTransaction() throws Exception {
     producer.abortTransaction();
     SessionProducer session = new SessionProducer(producer, config, kafka.getTransactions());
-    new PageWriter(session, cursors, "id", 1, CursorLog.NO_OFFSET)
+    new PageWriter(session, cursors, kafka.getTopics(), topicId, 1, CursorLog.NO_OFFSET)
         .commitEvents(CURSOR, List.of(), null);
     producer.beginTransaction();
   }
@@ -232,10 +234,12 @@ class CommitRecoveryIT {
       SessionProducer session =
           new SessionProducer(successor, config, connection.getTransactions());
       SessionRecovery recovery =
-          new SessionRecovery(connection, config.topic(), "id", cursors, session);
+          new SessionRecovery(connection, config.topic(), topicId, cursors, session);
       CommitRecovery.State state = recovery.recoverState(recovery.commitSessionRecord(CURSOR));
       recovery.abortOpenTransactions(
-          new PageWriter(session, cursors, "id", 1, state.cursorOffset()), CURSOR, state);
+          new PageWriter(session, cursors, kafka.getTopics(), topicId, 1, state.cursorOffset()),
+          CURSOR,
+          state);
 
       assertThat(
               connection
@@ -281,8 +285,9 @@ class CommitRecoveryIT {
     writeCursor();
     String offsets =
         """
-        {"version":1,"topic_id":"id","earlier":[{"partition":0,"start":0,"end":1}],"current":[]}
-        """;
+        {"version":1,"topic_id":"%s","earlier":[{"partition":0,"start":0,"end":1}],"current":[]}
+        """
+            .formatted(topicId);
     producer
         .send(
             new ProducerRecord<>(
@@ -313,7 +318,7 @@ class CommitRecoveryIT {
     producer.commitTransaction();
     return new CommitRecovery(
             config.topic(),
-            "id",
+            topicId,
             cursors,
             reportedTransactions,
             kafka.getCommittedReader(),
