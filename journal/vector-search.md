@@ -95,3 +95,24 @@ pays for both, in time linear in its matches.
 
 A lone `knn` needs one round. A `hybrid` of a text query and a `knn` needs four, one after the other. Neither is maintained from the log: a document's rank depends on all others, and the
 matcher accepts only the query types that it lists.
+
+## Repeated vectors and exact scores
+
+A zero vector among clustered ones takes over the links between the clusters (discovery-3). These are the documents of 200 that were their own nearest neighbor,
+among 12,000 in 100 clusters, with the data of `NeighborRecallTest`. Each is one run.
+
+| A segment is scanned if | Every 20th is zero | In 3 shards | Every 200th | Every 500th |
+|---|---|---|---|---|
+| Never, as before | 1 | 24 | 73 | |
+| 3 of its 8 nearest visited nodes tie | 199 | 191 | 190 | |
+| A tie among its 32 nearest leads to 16 linked copies | 199 | 198 | 191 | 186 |
+| The same among as many as its beam, and at least 32 (chosen) | 200 | 200 | 200 | 200 |
+
+The first rule would also scan for three relistings of one product. The decision is for each segment, because a good page from other segments says nothing about a blocked one.
+With 1 to 12 zero vectors, 181 to 190 were found under the first two rules; so few copies cause no scan under any rule.
+
+Leaving copies out of the graph would avoid the scan. It was not built: searches would need each segment's lists of copies, which is a new stored form, and
+merges reuse the graphs that exist. A search that ends among copies therefore takes linear time.
+
+Only 2 × `k` + 4 candidates used to get exact scores, so `ef_search` could not make up for a coarse quantisation (discovery-7). Now all do. Stopping once the observed errors
+can no longer change the page would read less, but is another guess. The results at the top of this page predate that change.

@@ -27,10 +27,8 @@ import org.apache.lucene.search.ScoreDoc;
 /** Runs a {@link QueryNode.LocalKnn} on one node. The searching thread owns an instance. */
 record NeighborExecution(
     UnionReader union, CompileContext context, Evaluator evaluator, MemoryAccount memory) {
-  /**
-   * Quantisation reorders close neighbors, so this many more than twice {@code k} get exact scores.
-   */
-  private static final int EXTRA_RESCORED_COUNT = 4;
+  /** Quantisation reorders close neighbors, so a node keeps this many more than twice {@code k}. */
+  private static final int EXTRA_CANDIDATE_COUNT = 4;
 
   QueryResult findHits(SearchRequest request, KnnOptions knn, Query filter) throws IOException {
     FieldType type = context.findField(knn.field());
@@ -38,19 +36,19 @@ record NeighborExecution(
       throw CompileContext.createError("field [" + knn.field() + "] is not mapped as [knn_vector]");
     }
     field.requireIndexed();
-    int rescoredCount = 2 * knn.k() + EXTRA_RESCORED_COUNT;
+    int minCandidateCount = 2 * knn.k() + EXTRA_CANDIDATE_COUNT;
     IndexReader reader = union.getReader();
     NeighborSearch search =
         new NeighborSearch(
             reader.leaves(),
             field,
             field.encodeVector(knn.vector()),
-            Math.max(rescoredCount, knn.candidateCount()),
+            Math.max(minCandidateCount, knn.candidateCount()),
             new NeighborFilter(reader, filter, evaluator, memory),
             context.searcher().getTimeout(),
             memory);
     addSegments(search, field);
-    List<Hit> hits = createHits(request, search.findNeighbors(rescoredCount), knn.k());
+    List<Hit> hits = createHits(request, search.findNeighbors(minCandidateCount), knn.k());
     List<Hit> topHits = hits.stream().limit(request.getTopHitCount()).toList();
     return new QueryResult(
         hits.size(),

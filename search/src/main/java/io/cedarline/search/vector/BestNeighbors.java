@@ -1,6 +1,7 @@
 package io.cedarline.search.vector;
 
 import java.util.Arrays;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.hnsw.NeighborQueue;
 
 /** A bounded set of the highest scores. One thread owns an instance. */
@@ -40,6 +41,24 @@ final class BestNeighbors {
     int[] ids = queue.nodes();
     Arrays.sort(ids);
     queue.clear();
+    minScore = Float.NEGATIVE_INFINITY;
+    return ids;
+  }
+
+  /** Empties the set, and returns one neighbor for each score that several have. */
+  IntArrayList drainTies() {
+    IntArrayList ids = new IntArrayList();
+    while (queue.size() > 0) {
+      float score = queue.topScore();
+      int id = queue.pop();
+      int remainingCount = queue.size();
+      while (queue.size() > 0 && Float.compare(queue.topScore(), score) == 0) {
+        queue.pop();
+      }
+      if (queue.size() < remainingCount) {
+        ids.add(id);
+      }
+    }
     minScore = Float.NEGATIVE_INFINITY;
     return ids;
   }

@@ -101,14 +101,25 @@ public final class NeighborSearch {
   }
 
   /**
-   * Returns the {@code count} matches with the best quantised scores, in document order and with
-   * their exact scores. There are fewer only if no more documents match.
+   * Returns all candidates, in document order and with their exact scores. There are fewer than
+   * {@code minCount} only if no more documents match.
    */
-  public List<ScoreDoc> findNeighbors(int count) throws IOException {
-    if (!traverseGraphs() || results.getCount() < count) {
+  public List<ScoreDoc> findNeighbors(int minCount) throws IOException {
+    if (!traverseGraphs() || results.getCount() < minCount) {
       scanMatches();
+    } else {
+      scanBlockedSegments();
     }
-    return rescoreDocuments(results.drainBest(count));
+    return rescoreDocuments(results.drainBest(candidateCount));
+  }
+
+  private void scanBlockedSegments() throws IOException {
+    for (SegmentSearch search : searches) {
+      if (search.hasEndedAtCopies() && !hasTimedOut) {
+        search.scanUnvisitedNodes();
+        hasTimedOut = timeout.shouldExit();
+      }
+    }
   }
 
   /** Returns false if the filter's matches must be scanned instead. */

@@ -7,6 +7,7 @@ import org.apache.lucene.codecs.hnsw.DefaultFlatVectorScorer;
 import org.apache.lucene.codecs.hnsw.FlatVectorsScorer;
 import org.apache.lucene.codecs.lucene104.Lucene104ScalarQuantizedVectorScorer;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntHashSet;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.hnsw.NeighborQueue;
@@ -28,6 +29,12 @@ final class SegmentSearch {
   /** The vectors of one scanned batch fit the first-level cache. */
   private static final int SCAN_BATCH_SIZE = 32;
 
+  /** Fewer copies of a vector, as of a relisted product, rarely block a traversal. */
+  private static final int MIN_COPY_COUNT = 16;
+
+  /** Copies are looked for among at least this many of the nearest visited nodes. */
+  private static final int MIN_NEAREST_COUNT = 32;
+
   private final LeafReaderContext leaf;
   private final SegmentVectors vectors;
   private final QuantizedByteVectorValues values;
@@ -37,6 +44,10 @@ final class SegmentSearch {
   private final int[] nodes = new int[BATCH_SIZE];
   private final IntHashSet visitedNodes = new IntHashSet();
   private final NeighborQueue frontier = new NeighborQueue(BATCH_SIZE, true);
+
+  /** The best visited nodes of level 0, whether or not they match. */
+  private BestNeighbors nearestNodes = new BestNeighbors(1);
+
   private int pendingCount;
   private int testedCount;
   private int matchedCount;
@@ -77,14 +88,10 @@ final class SegmentSearch {
    */
   int approachTarget(int beamWidth) throws IOException {
     if (vectors.getLevelCount() == 0) {
-      Bits liveDocuments = leaf.reader().getLiveDocs();
-      for (int node = 0; node < values.size(); node++) {
-        if (liveDocuments == null || liveDocuments.get(values.ordToDoc(node))) {
-          collectNode(node, scorer.score(node));
-        }
-      }
+      scanUnvisitedNodes();
       return 0;
     }
+    nearestNodes = new BestNeighbors(Math.max(MIN_NEAREST_COUNT, beamWidth));
     visitedNodes.ensureCapacity(2 * BATCH_SIZE);
     nodes[0] = vectors.getEntryNode();
     for (int level = vectors.getLevelCount() - 1; level >= 0; level--) {
@@ -128,10 +135,54 @@ final class SegmentSearch {
         frontier.add(nodes[i], Math.nextDown(score));
       }
       if (level == 0) {
+        if (score > nearestNodes.getMinScore()) {
+          nearestNodes.addNeighbor(nodes[i], score);
+        }
         collectNode(nodes[i], score);
       }
     }
     return newCount;
+  }
+
+  /**
+   * Returns whether the traversal ended among copies of one vector, such as a placeholder. They
+   * take the links of the vectors around them but link only to each other, so a traversal that
+   * reaches them says nothing about the other nodes. May be called once.
+   */
+  boolean hasEndedAtCopies() throws IOException {
+    for (int node : nearestNodes.drainTies().toArray()) {
+      if (countCopies(node) >= MIN_COPY_COUNT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Counts the linked nodes with the score of {@code node}, until it has {@link #MIN_COPY_COUNT}.
+   */
+  private int countCopies(int node) throws IOException {
+    float score = scorer.score(node);
+    IntArrayList copies = IntArrayList.from(node);
+    for (int next = 0; next < copies.size() && copies.size() < MIN_COPY_COUNT; next++) {
+      int neighborCount = vectors.readNeighbors(0, copies.get(next), nodes);
+      for (int i = 0; i < neighborCount; i++) {
+        if (!copies.contains(nodes[i]) && Float.compare(scorer.score(nodes[i]), score) == 0) {
+          copies.add(nodes[i]);
+        }
+      }
+    }
+    return copies.size();
+  }
+
+  void scanUnvisitedNodes() throws IOException {
+    Bits liveDocuments = leaf.reader().getLiveDocs();
+    for (int node = 0; node < values.size(); node++) {
+      if (!visitedNodes.contains(node)
+          && (liveDocuments == null || liveDocuments.get(values.ordToDoc(node)))) {
+        collectNode(node, scorer.score(node));
+      }
+    }
   }
 
   private void collectNode(int node, float score) throws IOException {
