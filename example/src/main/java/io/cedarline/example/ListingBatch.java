@@ -8,13 +8,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The documents of one {@code percolate} query: each listing after its event, and before it. Both
- * are in the same request, so they meet the same version of a saved search. One thread owns an
- * instance.
+ * are in the same request if they fit, so that they meet the same version of a saved search. One
+ * thread owns an instance.
  */
 final class ListingBatch {
   record Alert(FeedEvent event, String reason, @Nullable BigDecimal price) {}
@@ -23,40 +22,57 @@ final class ListingBatch {
 
   private static final int MAX_DOCUMENT_COUNT = 200;
   private static final int MAX_BYTES = 1 << 20;
+
+  /** The limits of a search's body, less room for what encloses the documents. */
+  private static final int MAX_REQUEST_TOKENS = 249_900;
+
+  private static final int MAX_REQUEST_BYTES = 7 << 20;
+
   private static final int NO_SLOT = -1;
   private static final Set<String> ALERTING_OPERATIONS = Set.of("create", "update");
 
   private final List<JsonNode> documents = new ArrayList<>();
   private final Map<Integer, Change> changesByAfterSlot = new HashMap<>();
   private long byteCount;
+  private long tokenCount;
 
-  boolean hasCapacityFor(FeedEvent event) {
-    return documents.size() + 2 <= MAX_DOCUMENT_COUNT
-        && byteCount + event.json().length <= MAX_BYTES;
-  }
-
-  void addEvent(FeedEvent event) {
-    if (ALERTING_OPERATIONS.contains(event.operation())) {
-      JsonNode json = event.parseJson();
-      int beforeSlot = json.hasNonNull("before") ? addDocument(json.path("before")) : NO_SLOT;
-      changesByAfterSlot.put(addDocument(json.path("after")), new Change(event, beforeSlot));
-      byteCount += event.json().length;
+  /** Returns false if {@code event} needs another batch. An empty batch takes any event. */
+  boolean tryAddEvent(FeedEvent event) {
+    if (!ALERTING_OPERATIONS.contains(event.operation())) {
+      return true;
     }
+    JsonNode json = event.parseJson();
+    int addedTokenCount = Listings.countTokens(json);
+    if (!documents.isEmpty()
+        && (documents.size() + 2 > MAX_DOCUMENT_COUNT
+            || byteCount + event.json().length > MAX_BYTES
+            || tokenCount + addedTokenCount > MAX_REQUEST_TOKENS)) {
+      return false;
+    }
+    int beforeSlot = json.hasNonNull("before") ? addDocument(json.path("before")) : NO_SLOT;
+    changesByAfterSlot.put(addDocument(json.path("after")), new Change(event, beforeSlot));
+    byteCount += event.json().length;
+    tokenCount += addedTokenCount;
+    return true;
   }
 
   private int addDocument(JsonNode document) {
-    documents.add(document);
+    documents.add(Listings.limitDepth(document));
     return documents.size() - 1;
+  }
+
+  /** Returns whether this batch is one change whose two documents do not fit one request. */
+  boolean needsTwoRequests() {
+    return documents.size() == 2
+        && (byteCount > MAX_REQUEST_BYTES || tokenCount > MAX_REQUEST_TOKENS);
   }
 
   List<JsonNode> getDocuments() {
     return documents;
   }
 
-  /** Returns the alerts of a saved search that matches the documents at {@code matchedSlots}. */
-  List<Alert> findAlerts(JsonNode matchedSlots) {
-    Set<Integer> slots = new TreeSet<>();
-    matchedSlots.forEach(slot -> slots.add(slot.asInt()));
+  /** Returns the alerts of a saved search that matches the documents at {@code slots}. */
+  List<Alert> findAlerts(Set<Integer> slots) {
     List<Alert> alerts = new ArrayList<>();
     for (int slot : slots) {
       Change change = changesByAfterSlot.get(slot);
@@ -74,8 +90,7 @@ final class ListingBatch {
   }
 
   private @Nullable BigDecimal findPrice(int slot) {
-    JsonNode price = documents.get(slot).path("price");
-    return price.isNumber() ? price.decimalValue() : null;
+    return Listings.findPrice(documents.get(slot));
   }
 
   private static boolean isLower(@Nullable BigDecimal price, @Nullable BigDecimal previousPrice) {

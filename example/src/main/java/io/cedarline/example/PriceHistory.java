@@ -1,6 +1,5 @@
 package io.cedarline.example;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.client.CedarlineClient;
 import io.cedarline.client.feed.FeedEvent;
 import io.cedarline.client.feed.FeedPage;
@@ -43,10 +42,9 @@ public final class PriceHistory {
         database.prepareStatement("INSERT INTO price_history VALUES (?, ?, ?)")) {
       for (FeedEvent event : page.events()) {
         if (event.documentId() != null) {
-          JsonNode price = event.parseJson().at("/after/price");
           insert.setString(1, event.documentId());
           insert.setLong(2, event.seqNo());
-          insert.setBigDecimal(3, price.isNumber() ? price.decimalValue() : null);
+          insert.setBigDecimal(3, Listings.findPrice(event.parseJson().path("after")));
           insert.addBatch();
         }
       }
