@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class AnalysisVersionTest {
   private static final String VERSION_2 = "{\"settings\": {\"analysis_version\": 2}}";
+  private static final String VERSION_3 = "{\"settings\": {\"analysis_version\": 3}}";
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(1, SimulatedCluster.Options.createDefault(1));
@@ -53,5 +54,14 @@ class AnalysisVersionTest {
     assertThat(cluster.createIndex("new", "{}").parseSettings().getAnalysisVersion()).isEqualTo(2);
     assertThat(rollOverIndex("{}")).isEqualTo(1);
     assertThat(rollOverIndex(VERSION_2)).isEqualTo(2);
+    assertThatThrownBy(() -> cluster.createIndex("newer", VERSION_3))
+        .hasMessageContaining("feature level 4");
+    assertThatThrownBy(() -> rollOverIndex(VERSION_3)).hasMessageContaining("feature level 4");
+
+    cluster.await(cluster.getProcess(0).getMetadata().submit(new RaiseFeatureLevel(4), TIMEOUT));
+
+    assertThat(cluster.createIndex("newer", "{}").parseSettings().getAnalysisVersion())
+        .isEqualTo(3);
+    assertThat(rollOverIndex(VERSION_3)).isEqualTo(3);
   }
 }

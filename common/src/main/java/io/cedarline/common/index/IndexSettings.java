@@ -33,7 +33,7 @@ public final class IndexSettings {
   /** Replicas cannot renew the leases of their views often enough for a lower bound. */
   private static final Duration MIN_STALENESS = Duration.ofMillis(200);
 
-  private static final int LATEST_ANALYSIS_VERSION = 2;
+  private static final int LATEST_ANALYSIS_VERSION = 3;
   private static final String ANALYSIS_PREFIX = "index.analysis.";
 
   private static final Setting<Integer> SHARD_COUNT =
@@ -230,11 +230,23 @@ public final class IndexSettings {
     return featureLevel < FeatureLevel.THIRD || flatSettings.has(ANALYSIS_VERSION.key())
         ? this
         : updateForRollover(
-            Json.MAPPER.createObjectNode().put(ANALYSIS_VERSION.key(), LATEST_ANALYSIS_VERSION));
+            Json.MAPPER
+                .createObjectNode()
+                .put(ANALYSIS_VERSION.key(), getLatestAnalysisVersion(featureLevel)));
+  }
+
+  private static int getLatestAnalysisVersion(int featureLevel) {
+    return featureLevel < FeatureLevel.FOURTH ? 2 : LATEST_ANALYSIS_VERSION;
   }
 
   /** Throws if a node of a cluster at {@code featureLevel} may be unable to read these settings. */
   public void checkFeatureLevel(int featureLevel) {
+    if (getAnalysisVersion() > getLatestAnalysisVersion(featureLevel)) {
+      throw SettingsTree.createError(
+          "[%s] %d requires feature level %d, but the cluster is at level %d"
+              .formatted(
+                  ANALYSIS_VERSION.key(), getAnalysisVersion(), FeatureLevel.FOURTH, featureLevel));
+    }
     if (featureLevel < FeatureLevel.THIRD
         && getAnalysis().findParents("updateable").stream()
             .anyMatch(filter -> filter.has("synonyms"))) {

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
@@ -25,10 +26,18 @@ import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
  */
 final class GraphPhraseQueries {
   private final String field;
+  private final UnaryOperator<Term> termConverter;
   private final Function<Term, Collection<Term>> lastTermExpander;
 
-  /** {@code lastTermExpander} returns the terms that may stand for the last term of the phrase. */
-  GraphPhraseQueries(String field, Function<Term, Collection<Term>> lastTermExpander) {
+  /**
+   * {@code lastTermExpander} returns the terms that may stand for the last term of the phrase, and
+   * {@code termConverter} the one for any other.
+   */
+  GraphPhraseQueries(
+      String field,
+      UnaryOperator<Term> termConverter,
+      Function<Term, Collection<Term>> lastTermExpander) {
+    this.termConverter = termConverter;
     this.field = field;
     this.lastTermExpander = lastTermExpander;
   }
@@ -53,7 +62,9 @@ final class GraphPhraseQueries {
     List<SpanQuery> sections = new ArrayList<>();
     int start = 0;
     for (int end : graph.articulationPoints()) {
-      sections.add(createSection(graph.getFiniteStrings(start, end), List::of));
+      sections.add(
+          createSection(
+              graph.getFiniteStrings(start, end), term -> List.of(termConverter.apply(term))));
       start = end;
     }
     sections.add(createSection(graph.getFiniteStrings(start, -1), lastTermExpander));
@@ -69,7 +80,8 @@ final class GraphPhraseQueries {
       }
       List<Term> terms = readTerms(paths.next());
       Collection<Term> lastTerms = expander.apply(terms.removeLast());
-      List<SpanQuery> sequence = new ArrayList<>(createTermQueries(terms));
+      List<SpanQuery> sequence =
+          new ArrayList<>(createTermQueries(terms.stream().map(termConverter).toList()));
       sequence.add(createUnion(createTermQueries(lastTerms)));
       alternatives.add(createSequence(sequence));
     }

@@ -35,8 +35,12 @@ final class PatternQueries {
 
   static Query createPrefix(FieldType field, String prefix, boolean caseInsensitive) {
     StringFieldType stringField = requireStringField(field, "prefix");
+    Term indexedPrefix = field instanceof TextFieldType text ? text.findPrefixTerm(prefix) : null;
+    if (caseInsensitive && indexedPrefix != null) {
+      return createAutomatonQuery(
+          field, indexedPrefix, List.of(createLiteral(stringField, prefix, true)));
+    }
     if (!caseInsensitive) {
-      Term indexedPrefix = field instanceof TextFieldType text ? text.findPrefixTerm(prefix) : null;
       if (indexedPrefix != null) {
         return new ConstantScoreQuery(new TermQuery(indexedPrefix));
       }
@@ -119,8 +123,12 @@ final class PatternQueries {
   }
 
   private static Query createAutomatonQuery(FieldType field, String label, List<Automaton> parts) {
+    return createAutomatonQuery(field, new Term(field.getName(), label), parts);
+  }
+
+  private static Query createAutomatonQuery(FieldType field, Term label, List<Automaton> parts) {
     return new AutomatonQuery(
-        new Term(field.getName(), label),
+        label,
         Operations.determinize(
             Operations.concatenate(parts), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT),
         false,

@@ -40,7 +40,7 @@ final class PhrasePrefixQueries {
     return builder.add(expansions.toArray(Term[]::new), last.getKey()).build();
   }
 
-  private static NavigableMap<Integer, List<Term>> readPositions(String field, TokenStream stream)
+  static NavigableMap<Integer, List<Term>> readPositions(String field, TokenStream stream)
       throws IOException {
     TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
     PositionIncrementAttribute increment = stream.getAttribute(PositionIncrementAttribute.class);

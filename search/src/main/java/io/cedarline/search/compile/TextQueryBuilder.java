@@ -200,7 +200,10 @@ class TextQueryBuilder extends QueryBuilder {
       return rejectUnlessLenient(field, "phrase queries, because it has no positions");
     }
     if (isPhrasePrefix()) {
-      return analyzePhrasePrefix(stream, slop);
+      IndexedPrefixPhrases indexed = findIndexedPrefixes(stream, slop);
+      return indexed == null
+          ? analyzePhrasePrefix(stream, slop)
+          : disablePruning(indexed.createPhrase(stream));
     }
     Query phrase = super.analyzePhrase(name, stream, slop);
     if (options.type() == MatchOptions.Type.BOOLEAN_PREFIX) {
@@ -223,7 +226,12 @@ class TextQueryBuilder extends QueryBuilder {
     if (!hasPositions(field) || slop > 0 || GraphPhraseQueries.hasGaps(stream)) {
       return super.analyzeGraphPhrase(stream, name, slop);
     }
-    return new GraphPhraseQueries(name, isPhrasePrefix() ? this::expandPrefix : List::of)
+    IndexedPrefixPhrases indexed = findIndexedPrefixes(stream, slop);
+    if (indexed != null) {
+      return indexed.createGraphPhrase(stream);
+    }
+    return new GraphPhraseQueries(
+            name, term -> term, isPhrasePrefix() ? this::expandPrefix : List::of)
         .createQuery(stream);
   }
 
@@ -236,6 +244,11 @@ class TextQueryBuilder extends QueryBuilder {
       throw new UncheckedIOException(e);
     }
     return expansions.isEmpty() ? List.of(prefix) : expansions;
+  }
+
+  private @Nullable IndexedPrefixPhrases findIndexedPrefixes(TokenStream stream, int slop)
+      throws IOException {
+    return isPhrasePrefix() && slop == 0 ? IndexedPrefixPhrases.findFor(field, stream) : null;
   }
 
   private boolean isPhrasePrefix() {

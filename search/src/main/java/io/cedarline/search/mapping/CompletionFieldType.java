@@ -197,7 +197,7 @@ public final class CompletionFieldType extends OpaqueFieldType {
     Set<String> contexts = new TreeSet<>(entry.contexts());
     contextPaths.forEach(
         (name, path) ->
-            fields.readStrings(path).forEach(value -> contexts.add(formatContext(name, value))));
+            fields.readContexts(path).forEach(value -> contexts.add(formatContext(name, value))));
     if (contexts.isEmpty()) {
       throw createError("contexts are mandatory in a completion field that maps [contexts]");
     }

@@ -17,7 +17,7 @@ final class DocumentFields {
   private final List<IndexableField> fields = new ArrayList<>(32);
   private final Map<String, AnalyzedField> textFields = new HashMap<>();
   private @Nullable Set<String> markedNames;
-  private @Nullable Map<String, List<String>> stringsByField;
+  private @Nullable Map<String, List<String>> contextsByField;
 
   private final TermBudget textBudget;
   private final TermBudget normalizedBudget;
@@ -45,17 +45,26 @@ final class DocumentFields {
     return Objects.requireNonNull(source).schema();
   }
 
-  /** Returns the values that the whole source gives a text or keyword {@code field}. */
-  List<String> readStrings(String field) {
-    if (stringsByField == null) {
-      stringsByField = new HashMap<>();
+  /**
+   * Returns the completion contexts that the whole source gives a text or keyword {@code field}.
+   */
+  List<String> readContexts(String field) {
+    if (contextsByField == null) {
+      contextsByField = new HashMap<>();
     }
-    return stringsByField.computeIfAbsent(
-        field,
-        _ ->
-            getSchema()
-                .readStrings(Objects.requireNonNull(source).source(), Set.of(field))
-                .getOrDefault(field, List.of()));
+    return contextsByField.computeIfAbsent(field, this::computeContexts);
+  }
+
+  private List<String> computeContexts(String field) {
+    IndexSchema schema = getSchema();
+    List<String> values =
+        schema
+            .readStrings(Objects.requireNonNull(source).source(), Set.of(field))
+            .getOrDefault(field, List.of());
+    return schema.getSettings().getAnalysisVersion() >= 3
+            && schema.findField(field) instanceof KeywordFieldType keyword
+        ? values.stream().map(value -> keyword.normalize(value).utf8ToString()).toList()
+        : values;
   }
 
   /** Returns the budget of keywords with a normalizer, which long text cannot use up. */

@@ -36,9 +36,11 @@ public final class TextFieldType extends StringFieldType {
   private final IndexableFieldType luceneType;
 
   private final @Nullable String prefixFieldName;
+  private final int shingleSize;
 
   TextFieldType(String name, JsonOptions parameters, IndexAnalyzers analyzers, Shingles shingles) {
     super(name + shingles.getFieldSuffix(), parameters, false);
+    shingleSize = shingles.size();
     prefixFieldName =
         getTypeName().equals(MappingParser.SEARCH_AS_YOU_TYPE)
             ? name + Shingles.PREFIX_FIELD_SUFFIX
@@ -115,6 +117,27 @@ public final class TextFieldType extends StringFieldType {
             || prefix.length() > Shingles.MAX_PREFIX_LENGTH
         ? null
         : new Term(prefixFieldName, prefix);
+  }
+
+  /**
+   * Returns the term of {@link #findPrefixTerm} that stands for {@code token} before the last
+   * position of a phrase. A separator ends a word, and the next shingle ends an overlapping one.
+   */
+  public @Nullable Term findPhraseTerm(String token) {
+    return findPrefixTerm(shingleSize == 1 ? token + " " : token);
+  }
+
+  /**
+   * Returns the word for which {@link #findPhraseTerm} or {@link #findPrefixTerm} has returned
+   * {@code term}.
+   */
+  public static @Nullable Term findOriginalTerm(Term term) {
+    String field = term.field();
+    return field.endsWith(Shingles.PREFIX_FIELD_SUFFIX)
+        ? new Term(
+            field.substring(0, field.length() - Shingles.PREFIX_FIELD_SUFFIX.length()),
+            term.text().stripTrailing())
+        : null;
   }
 
   IndexableFieldType getLuceneType() {

@@ -3,6 +3,7 @@ package io.cedarline.search.matching;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.index.SearchCodec;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.query.QueryNode;
 import java.io.IOException;
@@ -104,6 +105,7 @@ final class LuceneVerifier {
     block.getLast().add(new NumericDocValuesField(MetadataFields.SEQ_NO, 0));
     IndexWriterConfig config =
         new IndexWriterConfig(analyzer)
+            .setCodec(new SearchCodec())
             .setMergeScheduler(NoMergeScheduler.INSTANCE)
             .setUseCompoundFile(false);
     try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {

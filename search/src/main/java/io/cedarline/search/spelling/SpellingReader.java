@@ -26,6 +26,7 @@ import org.apache.lucene.analysis.shingle.ShingleFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import org.apache.lucene.index.IndexReader;
@@ -174,22 +175,32 @@ public final class SpellingReader {
     OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
     TypeAttribute type = stream.addAttribute(TypeAttribute.class);
     PositionLengthAttribute length = stream.addAttribute(PositionLengthAttribute.class);
-    List<Token> tokens = new ArrayList<>();
+    PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
+    SynonymSelector selector = new SynonymSelector();
+    int position = -1;
     stream.reset();
     while (stream.incrementToken()) {
+      position += increment.getPositionIncrement();
+      Token token =
+          new Token(
+              term.toString(), offsets.startOffset(), offsets.endOffset() - offsets.startOffset());
       if (skipsAddedTokens && type.type().equals(ShingleFilter.DEFAULT_TOKEN_TYPE)) {
         gramSize = Math.max(gramSize, length.getPositionLength());
-      } else if (!skipsAddedTokens || !type.type().equals(SynonymGraphFilter.TYPE_SYNONYM)) {
-        tokens.add(
-            new Token(
-                term.toString(),
-                offsets.startOffset(),
-                offsets.endOffset() - offsets.startOffset()));
-        QueryLimits.checkLimit(
-            "the number of tokens in a suggestion's [text]", tokens.size(), MAX_TOKEN_COUNT);
+      } else if (skipsAddedTokens && type.type().equals(SynonymGraphFilter.TYPE_SYNONYM)) {
+        selector.addSynonym(token, position, length.getPositionLength());
+      } else {
+        selector.addWord(token);
+        checkTokenCount(selector.getWordCount());
       }
     }
     stream.end();
+    List<Token> tokens = selector.selectTokens();
+    checkTokenCount(tokens.size());
     return tokens;
+  }
+
+  private static void checkTokenCount(int tokenCount) {
+    QueryLimits.checkLimit(
+        "the number of tokens in a suggestion's [text]", tokenCount, MAX_TOKEN_COUNT);
   }
 }

@@ -209,4 +209,24 @@ class CompletionTest {
           .containsExactly("red leather sofa");
     }
   }
+
+  @ParameterizedTest
+  @CsvSource({"2, Home, home", "3, home, Home"})
+  void aContextIsNormalizedFromAnalysisVersion3(int version, String context, String otherContext) {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            "{'analysis_version':" + version + "}",
+            """
+            {'properties':{'shop':{'type':'keyword','normalizer':'lowercase'},
+             'scoped':{'type':'completion','contexts':[{'name':'c','type':'category','path':'shop'}]}}}
+            """);
+    String suggestion = "{'prefix':'la','completion':{'field':'scoped','contexts':{'c':'%s'}}}";
+    try (TestShards shards = new TestShards(directory, schema, 1)) {
+      shards.upsert("1", TestSchemas.parseJson("{'shop':'Home','scoped':'lamp'}"));
+      shards.refresh();
+
+      assertThat(findCompletions(shards, suggestion.formatted(context))).containsExactly("lamp=1");
+      assertThat(findCompletions(shards, suggestion.formatted(otherContext))).isEmpty();
+    }
+  }
 }

@@ -16,6 +16,7 @@ import io.cedarline.search.mapping.TestSchemas;
 import io.cedarline.search.request.SearchRequest;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,23 @@ class PercolatorTest {
                     clauses.get(),
                     List.of("filter", "should", "must_not").get(random.nextInt(3)),
                     clauses.get()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void phrasesMatchBesideALongVectorAndACompletion(boolean isNested) {
+    String fields =
+        ",'v':{'type':'knn_vector','dimension':1536},'c':{'type':'completion'},'typed':{'type':'search_as_you_type'}";
+    String values = "{'v':%s,'c':'lamp','typed':'w# w##'}".formatted(Collections.nCopies(1536, 1));
+    compareWithSearches(
+        TestSchemas.createSchema(
+            "{'knn':true}", MAPPINGS.formatted(fields + (isNested ? NESTED_MAPPING : ""))),
+        300,
+        () -> createSource().setAll(TestSchemas.parseJson(fillDigits(values))),
+        () ->
+            fillDigits(
+                "{'bool':{'must':[{'match_phrase_prefix':{'typed':'w#"
+                    + " w'}},{'exists':{'field':'v'}}]}}"));
   }
 
   @ParameterizedTest
