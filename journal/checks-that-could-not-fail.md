@@ -50,6 +50,7 @@ can never exercise `MAJORITY`, and a run with chosen `--faults` need not.
 | 30 seeds with search replicas | 100 again | Nothing |
 | The simulator's pull reader shortened its pauses during a slow snapshot | Reverted | Nothing in seeds 1 to 3,000 |
 | `SearchCluster` ran for 20 ms before each of its tests | Only the four tests that need recovered epochs wait. search-20 has its own expected failure. | [search-25](bugs/search-25-cancelled-search-stalls-equal-searches.md) |
+| Three checked histories sent `adopt` after every restore | One sends it only for cursors of later leaders. In the other two, a fault can elect a leader for any cursor, so they are unchanged, and `restore_without_election_needs_no_decision.py` fails on a needless refusal. | Nothing |
 
 search-20 stays open. Ending the recovery with a majority's answers would remove its second, but the silent node can be the only one that has the epochs,
 and pages would then repeat hits.

@@ -41,3 +41,5 @@
 | `StatisticsEpochTest` | `fetchScores` calls a new helper, which a new test shares. | The steps and assertions are the same. |
 | `ExportValuesTest.stopsAtATwoDigitYearThatCanBeInEitherCentury` | The last accepted year is 29 instead of 49. | More years now stop the load. |
 | `ExportValuesTest.reportsAnIntegerThatASpreadsheetRounded` | The new column also has a fraction. | Without one the load now stops instead of warning, which `ExactValuesTest` checks. |
+| `upgraded_cursors_restore_check.py` | Sends `adopt` for 4 of its 10 consumers. | Stricter: a refusal of any other fails it. |
+| `java_client_reorders_writes_after_failover_by_alias.py` | Moves the alias after 15 s if the second write is held back. | It must then get two `Saved` results and the steps 1, 2. Before, only 2, 1 failed. |

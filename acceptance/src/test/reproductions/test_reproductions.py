@@ -31,6 +31,8 @@ FAILURES = parse_expected_failures(
     (ROOT / "expected-failures.txt").read_text(), list_scripts(), read_known_issues()
 )
 CI_SCRIPTS = [script for script in list_scripts() if is_ci_script((ROOT / script).read_text())]
+# The rollback check takes minutes, so it starts first.
+CI_SCRIPTS.sort(key=lambda script: not script.startswith("upgrade/"))
 
 
 @pytest.mark.parametrize(

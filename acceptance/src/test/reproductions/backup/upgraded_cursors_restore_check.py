@@ -93,8 +93,9 @@ def main() -> str | None:
                 queue.start().wait_for_port()
             for name, config in configs.items():
                 call_checked(url, "PUT", f"/_feed/{name}", config)
-                # The children of the split have elected leaders after the backup.
-                call_checked(url, "POST", f"/_feed/{name}/_resolve?action=adopt")
+                # Only these have read from the leaders that the split elected after the backup.
+                if name in ("slow", "gap-new", "push", "mirror"):
+                    call_checked(url, "POST", f"/_feed/{name}/_resolve?action=adopt")
                 if name != "paused" or number == 2:
                     call_checked(url, "POST", f"/_feed/{name}/_resume")
             write_events()

@@ -8,6 +8,7 @@ import concurrent.futures
 
 from clients_support import SUPPORT_DIRECTORY, read_feed, run_java_source
 from connectors_support import create_index, get_source
+from placement_support import holds_within
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request, wait_until
 
@@ -44,7 +45,8 @@ def main():
             *(SUPPORT_DIRECTORY / "WriteThroughAliasAndIndex.java", url, "listings", "listings-2"),
         )
         if not CONTROL:
-            wait_until(lambda: get_source(url, "listings-2", "L42"), 60, "second write")
+            # A correct server holds the second write back, so its absence is no failure.
+            holds_within(lambda: get_source(url, "listings-2", "L42"), 15)
             send_checked(url, "POST", "/_aliases?timeout=10s", {"actions": actions})
         cluster.restart(nodes["listings-1"])
         results = writer.result().split()
@@ -54,7 +56,7 @@ def main():
             f" {get_source(url, 'listings-2', 'L42')}"
         )
         print(summary)
-        return summary if steps == [2, 1] else None
+        return None if steps == [1, 2] and results == ["Saved", "Saved"] else summary
 
 
 run_reproduction(main)

@@ -1,0 +1,8 @@
+# core-75: a reshard logs copies of documents that no shard inherited
+
+Found by a model tester of the core, on real processes of release 0.4.0.
+
+- **Symptom.** 361 of 460 documents that a child shard had created got a `reshard` copy. Only consumers that opted in get those, and their content is right.
+- **Cause**, read in the code. `CopyLogger` copies every document ahead of its scan, and the store does not record when a document was created.
+- **Fix.** None was tried.
+- **Test.** `tasks/reshard_copies_documents_created_after_split.py` is expected to fail.
