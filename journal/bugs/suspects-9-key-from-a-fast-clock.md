@@ -34,7 +34,10 @@ The midpoint remains only as level 2's fallback: the full minute there would ref
 
 ## A metadata leader of 0.3.0 (L14)
 
-It sets the floor before the index has stopped saving keys. A deletion now gets a 409 while any metadata voter runs 0.3.0, since any of them can lead next.
+It sets the floor before the index has stopped saving keys. A deletion now gets a 503 while any metadata voter runs 0.3.0, since any of them can lead next.
+
+The first version answered 409, and `verify` reported ten undocumented statuses in a rolling upgrade from 0.3.0. It was right: nothing is wrong with the request or the index, and a repetition succeeds once the upgrade has advanced.
+The check of undated keys already answers 503 for a shard under that release.
 
 ## Cost
 

@@ -68,6 +68,22 @@ def exercise_cluster(url, queue_url, name):
         call_with_retries(url, "POST", f"/{name}/{task}?wait_for_completion=true", body, [400, 409])
 
 
+def exercise_third_level(url, name, directory, executable):
+    """Stores the records of a load and of by-query tasks, which need feature level 3."""
+    index = f"{name}-loaded"
+    mappings = {"properties": {"stock": {"type": "long", "coerce": True}}}
+    call_with_retries(url, "PUT", f"/{index}", {"mappings": mappings}, [400])
+    rows_file = directory / f"{name}.csv"
+    rows_file.write_text(f"sku,stock,{name}\na,1,x\nb,2,y\n")
+    options = ["--index", index, "--id-field", "sku", "--state-directory", directory / name]
+    run_checked("load", rows_file, "--url", url, *options, executable=executable)
+    for number, target in enumerate(["*-loaded", "absent-*"]):
+        path, headers = f"/{target}/_update_by_query", {"Idempotency-Key": f"{name}-{number}"}
+        status, response = call_api(url, "POST", path, {"doc": {f"{name}-seen": 1}}, headers)
+        if status != 200 and target == "*-loaded":
+            raise RuntimeError(f"POST {path}: {status} {response}")
+
+
 def check_documents(url, name):
     call_with_retries(url, "POST", f"/{name}/_refresh")
     hits = call_with_retries(url, "POST", f"/{name}/_search", {"size": 100})["hits"]["hits"]
@@ -130,6 +146,8 @@ def check_rollback(previous_executable):
                 wait_for_green(nodes)
                 exercise_cluster(nodes[0].url, queue_url, name)
                 change_credentials(nodes[0].url, name)
+                if call_with_retries(nodes[0].url, "GET", "/_cluster/feature_level")["level"] >= 3:
+                    exercise_third_level(nodes[0].url, name, deployment.directory, executable)
                 if nodes[2].executable != nodes[0].executable:
                     rebuild_node(nodes[2], nodes)
                 elif executable == CURRENT_EXECUTABLE:

@@ -3,6 +3,7 @@ package io.cedarline.metadata.index;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
@@ -30,7 +31,10 @@ record KeyTimeGuard(Clock clock, MetadataClient metadata, ShardRouter router) {
   /** Bounds the delay of a deletion whose index has a lost shard. */
   private static final Duration MAX_READ_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Fails with a 409 if a floor would miss a key or block a name, unless {@code discardsKeys}. */
+  /**
+   * Unless {@code discardsKeys}, fails with a 409 if the floor would block a name, and with a 503
+   * until every metadata voter can set it.
+   */
   CompletableFuture<?> prepareDeletion(
       ClusterState state, IndexMetadata index, boolean discardsKeys, Deadline deadline) {
     if (index.restoring()) {
@@ -73,7 +77,7 @@ record KeyTimeGuard(Clock clock, MetadataClient metadata, ShardRouter router) {
             .toList();
     if (!oldVoters.isEmpty()) {
       throw new CedarlineException(
-          DeleteIndices.INDEX_IN_USE,
+          ErrorType.NO_QUORUM,
           "the metadata voters %s run release 0.3.0, so the retry of a write that index [%s] saves during its deletion could write again; upgrade them first, or stop its writers and set [discard_idempotency_keys=true]"
               .formatted(oldVoters, index.name()));
     }
