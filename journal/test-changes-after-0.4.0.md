@@ -43,3 +43,4 @@
 | `ExportValuesTest.reportsAnIntegerThatASpreadsheetRounded` | The new column also has a fraction. | Without one the load now stops instead of warning, which `ExactValuesTest` checks. |
 | `upgraded_cursors_restore_check.py` | Sends `adopt` for 4 of its 10 consumers. | Stricter: a refusal of any other fails it. |
 | `java_client_reorders_writes_after_failover_by_alias.py` | Moves the alias after 15 s if the second write is held back. | It must then get two `Saved` results and the steps 1, 2. Before, only 2, 1 failed. |
+| `rollback_to_previous_release.py` | At level 3, each step also runs a load and two by-query tasks. | It only adds steps. |

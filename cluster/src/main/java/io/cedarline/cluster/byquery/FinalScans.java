@@ -1,6 +1,7 @@
 package io.cedarline.cluster.byquery;
 
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.Plan;
 import io.cedarline.metadata.state.ByQueryState.Scan;
@@ -26,7 +27,10 @@ final class FinalScans {
   /** Returns null if a backup cannot finish the task. */
   static @Nullable Scan createScan(ByQueryState last, ClusterState state) {
     Plan plan = Objects.requireNonNull(last.plan());
-    if (last.requestKey() == null || !plan.isPinned()) {
+    // A plan without targets counts as pinned at every level.
+    if (last.requestKey() == null
+        || !plan.isPinned()
+        || state.featureLevel() < FeatureLevel.FOURTH) {
       return null;
     }
     List<Target> targets =
