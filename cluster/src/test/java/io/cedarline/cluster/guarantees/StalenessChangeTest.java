@@ -161,6 +161,27 @@ class StalenessChangeTest {
     assertThat(listPendingTypes()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeOfMappingsCompletesAfterTheFormerLeases(boolean isRollover) {
+    String mappings = "{\"properties\": {\"title\": {\"type\": \"text\"}}}";
+    Duration timeout = Duration.ofSeconds(90);
+    isolateFollower();
+
+    if (isRollover) {
+      var body = SimulatedCluster.parseJson("{\"mappings\": " + mappings + "}");
+      String taskId = cluster.await(process.getTasks().startRollover("items", body, TIMEOUT)).id();
+      assertThat(cluster.await(process.getTasks().awaitTask(taskId, timeout)).isCompleted())
+          .isTrue();
+    } else {
+      cluster.await(
+          process.getIndices().putMappings("items", SimulatedCluster.parseJson(mappings), timeout));
+    }
+
+    assertThat(follower.getProcess().getLocalShards().acquireViews(indexUuid, 1, HashRange.ALL))
+        .isEmpty();
+  }
+
   private String startRollover(String maxStaleness) {
     String body = "{\"settings\": {\"search.max_staleness\": \"" + maxStaleness + "\"}}";
     return cluster

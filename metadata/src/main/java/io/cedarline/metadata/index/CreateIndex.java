@@ -16,7 +16,6 @@ import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.metadata.state.NodeInfo;
 import io.cedarline.metadata.state.NodeMetadata;
-import io.cedarline.metadata.state.ShardRoute;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,9 +25,6 @@ public record CreateIndex(
     implements PlacingCommand {
 
   static final ErrorType ALREADY_EXISTS = new ErrorType(400, "resource_already_exists_exception");
-
-  /** Bounds what automatic creation can make every node hold. */
-  private static final int MAX_REPLICAS_PER_NODE = 1100;
 
   public CreateIndex(IndexDefinition definition, List<AliasAction> aliases) {
     this(definition, aliases, List.of());
@@ -76,19 +72,7 @@ public record CreateIndex(
         .map(route -> ConfirmPlacement.isRequiredFor(route) ? route.toProvisional() : route)
         .forEach(builder::putRoute);
     ClusterState created = builder.build();
-    checkReplicaLimit(created);
+    ReplicaLimit.checkState(created);
     return new UpdateAliases(aliases).apply(created, epochMillis);
-  }
-
-  private static void checkReplicaLimit(ClusterState state) {
-    int replicaCount =
-        state.routes().values().stream().map(ShardRoute::getNodes).mapToInt(List::size).sum();
-    int limit = MAX_REPLICAS_PER_NODE * state.nodes().size();
-    if (replicaCount > limit) {
-      throw new CedarlineException(
-          ErrorType.VALIDATION,
-          "the cluster would hold %d replicas, but its %d nodes allow %d"
-              .formatted(replicaCount, state.nodes().size(), limit));
-    }
   }
 }

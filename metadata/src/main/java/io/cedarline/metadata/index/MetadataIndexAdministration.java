@@ -232,7 +232,7 @@ public final class MetadataIndexAdministration implements IndexAdministration {
               editor.requireSupported(
                   active.withMappings(IndexSchema.of(active).mergeMappings(mappings))));
         },
-        false,
+        true,
         timeout);
   }
 
@@ -295,7 +295,7 @@ public final class MetadataIndexAdministration implements IndexAdministration {
       ClusterState state, IndexMetadata index, boolean refreshes, Deadline deadline) {
     ShardCommand fence =
         new ShardCommand.Fence(state.fenceVersions().getOrDefault(index.uuid(), 0L));
-    // The state shows a lowered bound, also to a repeated request.
+    // The state shows a change that ends leases, also to a repeated request.
     boolean awaitsLeases =
         refreshes
             && state.hasPendingChange(

@@ -30,7 +30,7 @@ public record PendingFence(
     CREDENTIAL,
     /** A request changed the mappings or settings, or added an alias. */
     DEFINITION,
-    /** A request lowered the duration of search leases, or changed synonyms. */
+    /** A request lowered the duration of search leases, or changed synonyms or mappings. */
     MAX_STALENESS;
 
     public String getApiName() {

@@ -3,6 +3,7 @@ package io.cedarline.metadata.task;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.metadata.group.GroupReports;
 import io.cedarline.metadata.routing.Deadline;
@@ -183,17 +184,22 @@ final class RolloverRunner implements TaskRunner {
     }
     double fraction = BUILD_WEIGHT + (1 - BUILD_WEIGHT) * finishedCount / routes.size();
     String phase = waitsForDisk ? DISK_WAIT_PHASE : "switching";
-    return finishedCount < routes.size() || !haveLongerLeasesEnded(index)
+    return finishedCount < routes.size() || !haveFormerLeasesEnded(index)
         ? Step.continueAt(createProgress(task, phase, fraction, finishedCount, routes.size()))
         : Step.complete(task, Task.Progress.of("done", 1, finishedCount, routes.size()));
   }
 
   /**
    * A replica that has missed the finish holds a lease under the old generation's staleness bound.
-   * If the rollover lowers that bound, a refresh replaces the lease or waits until it has expired.
+   * If the rollover lowers that bound or changes what matches, a refresh replaces the lease or
+   * waits until it has expired.
    */
-  private boolean haveLongerLeasesEnded(IndexMetadata index) {
-    if (index.computeLongestStaleness().equals(index.parseSettings().getMaxStaleness())) {
+  private boolean haveFormerLeasesEnded(IndexMetadata index) {
+    IndexDefinition former = Objects.requireNonNull(index.pendingDefinition());
+    IndexSettings settings = index.parseSettings();
+    if (index.computeLongestStaleness().equals(settings.getMaxStaleness())
+        && former.mappingsJson().equals(index.definition().mappingsJson())
+        && settings.hasSameAnalysis(IndexSettings.fromJson(former.settingsJson()))) {
       return true;
     }
     if (refresh == null || refresh.isCompletedExceptionally()) {

@@ -4,11 +4,13 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.group.CommandTarget;
 import io.cedarline.metadata.group.CommandTarget.Access;
 import io.cedarline.metadata.group.ControllerCommand;
 import io.cedarline.metadata.group.MetadataCommand;
 import io.cedarline.metadata.index.ReplaceDefinitions;
+import io.cedarline.metadata.index.ReplicaLimit;
 import io.cedarline.metadata.routing.LeaderDirectory;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.ClusterStateBuilder;
@@ -66,7 +68,12 @@ final class TaskCommands {
                 .formatted(currentCount, IndexSettings.MAX_SHARD_COUNT, shardCount));
       }
       checkNoConflict(state, index);
-      return addTask(state, taskId, Task.Type.RESHARD, index, shardCount, epochMillis).build();
+      ClusterState started =
+          addTask(state, taskId, Task.Type.RESHARD, index, shardCount, epochMillis).build();
+      if (state.featureLevel() >= FeatureLevel.FOURTH) {
+        ReplicaLimit.checkState(started);
+      }
+      return started;
     }
   }
 
