@@ -463,6 +463,8 @@ class Operator:
             ["restore", directory, "--as", name, "--shards", 3],
         ):
             executable = self.choose_executable()
+            if arguments[0] == "backup":
+                executable = CURRENT_EXECUTABLE  # An upgraded node refuses the command of 0.3.0.
             exit_code, output = run_command(
                 *arguments, "--url", self.choose_node().url, executable=executable
             )

@@ -1,0 +1,40 @@
+"""W21, W22: `_delete_by_query` gets a 400 `too_many_clauses` for a phrase prefix with default
+options, which a search accepts and which release 0.4.0 ran.
+
+The plan repeats the whole query for each node whose terms differ, and all copies share the limit of
+1,024 clauses. --control uses one node. EXECUTABLE selects another release.
+"""
+
+import os
+import random
+
+from by_query_support import list_matching_ids
+from writes_support import index_documents
+
+from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
+
+FIELDS = ["title", "description", "brand", "model", "category", "seller", "city", "tags"]
+QUERY = {"multi_match": {"query": "sam", "type": "phrase_prefix", "fields": FIELDS}}
+
+
+def main():
+    generator = random.Random(1)
+    executable = os.environ.get("EXECUTABLE", "bin/cedarline")
+    with Cluster(1 if CONTROL else 3, memory="3gb", cores=3, executable=executable) as cluster:
+        url = cluster.urls[0]
+        settings = {"number_of_shards": 6, "number_of_replicas": 0}
+        mappings = {"properties": {field: {"type": "text"} for field in FIELDS}}
+        send_checked(url, "PUT", "/listings", {"settings": settings, "mappings": mappings})
+        documents = {
+            f"L{number}": {field: f"sam{generator.randrange(9999)}" for field in FIELDS}
+            for number in range(600)
+        }
+        index_documents(url, "listings", documents)
+        match_count = len(list_matching_ids(url, "listings", QUERY))
+        status, response = send_request(url, "POST", "/listings/_delete_by_query", {"query": QUERY})
+        if status == 200 and response["deleted"] == match_count:
+            return None
+        return f"a search has {match_count} hits, but the deletion got {status} {response}"
+
+
+run_reproduction(main)
