@@ -99,6 +99,32 @@ class CommonClockStepTest {
   }
 
   @Test
+  void restartKeepsAStepOfAFewMinutes() {
+    Duration step = Duration.ofMinutes(8);
+    saveDocuments("soon", Duration.ofMinutes(5));
+    stepClocks(cluster.getNodes(), step);
+    cluster.runFor(Duration.ofSeconds(10));
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.kill();
+      node.setWallClockOffset(step);
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.awaitAllNodes();
+
+    assertThat(countDocumentsLater("soon")).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
+  void nodeThatWasOverruledAtItsStartSeesTheOthersStepToItsTime() {
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    restartAhead(List.of(cluster.getNode(2)));
+    cluster.runFor(Duration.ofSeconds(40));
+    stepClocks(cluster.getNodes().subList(0, 2), STEP);
+
+    assertThat(countDocumentsLater("tomorrow")).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
   void correctedStepNeedsNoConfirmation() {
     saveDocuments("tomorrow", Duration.ofDays(1));
     stepClocks(cluster.getNodes(), STEP);

@@ -22,7 +22,7 @@ public final class ConfirmedClock {
   private static final Logger LOG = LoggerFactory.getLogger(ConfirmedClock.class);
   private static final int FORMAT_VERSION = 1;
 
-  /** A start within this time after the stored one needs no confirmation. */
+  /** A sole node that starts within this time after the stored one needs no confirmation. */
   private static final Duration RESTART_TOLERANCE = Duration.ofMinutes(10);
 
   private static final Duration STORE_INTERVAL = Duration.ofMinutes(1);
@@ -65,8 +65,9 @@ public final class ConfirmedClock {
     soleFile = createFile(disk, directory.resolve("confirmed-time"));
     jumpFile = createFile(disk, directory.resolve("time-before-jump"));
     long origin = readOrigin();
-    reading = new Reading(origin, Math.min(origin, readStoredLimit(jumpFile, origin)));
-    soleOrigin = readStoredLimit(soleFile, origin);
+    reading =
+        new Reading(origin, Math.min(origin, readStoredLimit(jumpFile, origin, Duration.ZERO)));
+    soleOrigin = readStoredLimit(soleFile, origin, RESTART_TOLERANCE);
     isJumpStored = jumpFile.exists();
   }
 
@@ -75,12 +76,12 @@ public final class ConfirmedClock {
   }
 
   /** Returns the stored origin if it is too far behind {@code origin}, and otherwise no limit. */
-  private long readStoredLimit(AtomicFile<Long> file, long origin) {
+  private long readStoredLimit(AtomicFile<Long> file, long origin, Duration tolerance) {
     if (!file.exists()) {
       return Long.MAX_VALUE;
     }
     long storedOrigin = readStoredMillis(file) - clock.getMonotonicMillis();
-    return origin - storedOrigin > RESTART_TOLERANCE.toMillis() ? storedOrigin : Long.MAX_VALUE;
+    return origin - storedOrigin > tolerance.toMillis() ? storedOrigin : Long.MAX_VALUE;
   }
 
   private static long readStoredMillis(AtomicFile<Long> file) {

@@ -5,6 +5,7 @@ import io.cedarline.common.runtime.Futures;
 import io.cedarline.shard.mutation.ClientMutation;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.TableKey;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -110,9 +111,10 @@ public final class ClientRequest {
     lastAnalysisNanos = durationNanos;
   }
 
-  /** Returns the age of this request after one more analysis like its last. */
-  long estimateAgeAfterNextEntry(long nowNanos) {
-    return nowNanos - submittedNanos + lastAnalysisNanos;
+  /** Returns whether one more analysis like the last would end beyond {@code maxAge}. */
+  boolean lacksTimeForAnalysis(long nowNanos, Duration maxAge) {
+    return lastAnalysisNanos > 0
+        && nowNanos - submittedNanos + lastAnalysisNanos >= maxAge.toNanos();
   }
 
   List<DocumentItems> getDocuments() {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * never an earlier request for their document.
  */
 public final class WriteQueue {
-  /** Refuses the documents that are not logged within {@link #MAX_INDEXING_DELAY}. */
+  /** Refuses documents that the window or analysis delays for {@link #MAX_INDEXING_DELAY}. */
   public static final ErrorType INDEXING_BACKLOG = new ErrorType(429, "indexing_backlog_exception");
 
   /** Below the timeout of a coordinator's attempt, after which the outcome would be unknown. */
@@ -226,7 +226,7 @@ public final class WriteQueue {
   /** A request gets at least one entry, so that its coordinator's resends make progress. */
   private boolean isOutOfTime(ClientRequest request) {
     return request.isPartlyLogged()
-        && request.estimateAgeAfterNextEntry(context.getNanoTime()) >= MAX_INDEXING_DELAY.toNanos();
+        && request.lacksTimeForAnalysis(context.getNanoTime(), MAX_INDEXING_DELAY);
   }
 
   private void refuseUnlogged(ClientItem item) {
