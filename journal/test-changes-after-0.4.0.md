@@ -44,3 +44,4 @@
 | `upgraded_cursors_restore_check.py` | Sends `adopt` for 4 of its 10 consumers. | Stricter: a refusal of any other fails it. |
 | `java_client_reorders_writes_after_failover_by_alias.py` | Moves the alias after 15 s if the second write is held back. | It must then get two `Saved` results and the steps 1, 2. Before, only 2, 1 failed. |
 | `rollback_to_previous_release.py` | At level 3, each step also runs a load and two by-query tasks. | It only adds steps. |
+| `VectorSearchIT`, the filtered marker | Finds the marker by its `op`, instead of as the second event, and reads the first event before the split. | It failed once with an empty `after`, as the filtered copy of the document has. Two shards deliver the copy and the marker, in no promised order. It now also checks the kinds of all three events. |

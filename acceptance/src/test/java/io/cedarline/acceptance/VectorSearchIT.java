@@ -240,13 +240,27 @@ class VectorSearchIT {
             "filtered",
             expandBody("'index':'offers','origins':['client','reshard'],'_source':'absent'"));
     sendRequest("PUT", "/offers/_doc/1", "{'price':1}");
+    assertThat(whole.awaitEvents(1).getFirst().get("after")).hasSize(1);
+    assertThat(filtered.awaitEvents(1).getFirst().get("after")).hasToString("{}");
     sendRequest("POST", "/offers/_reshard", "{'number_of_shards':2}");
 
-    assertThat(whole.awaitEvents(2).getFirst().get("after")).hasSize(1);
-    assertThat(filtered.awaitEvents(2).getFirst().get("after")).hasToString("{}");
-    assertThat(filtered.awaitEvents(2).get(1).get("after"))
+    assertThat(awaitMarker(filtered).get("after"))
         .isNotEmpty()
-        .isEqualTo(whole.awaitEvents(2).get(1).get("after"));
+        .isEqualTo(awaitMarker(whole).get("after"));
+  }
+
+  /**
+   * The marker and the copy of the document can come from different shards, and so in any order.
+   */
+  private static JsonNode awaitMarker(FeedReader reader) throws Exception {
+    List<JsonNode> events = reader.awaitEvents(3);
+    assertThat(events)
+        .map(event -> event.path("op").asText())
+        .containsExactlyInAnyOrder("create", "marker", "copy");
+    return events.stream()
+        .filter(event -> event.path("op").asText().equals("marker"))
+        .findAny()
+        .orElseThrow();
   }
 
   private static List<String> findNeighborsOfEditedListing() throws IOException {
