@@ -45,3 +45,5 @@
 | `java_client_reorders_writes_after_failover_by_alias.py` | Moves the alias after 15 s if the second write is held back. | It must then get two `Saved` results and the steps 1, 2. Before, only 2, 1 failed. |
 | `rollback_to_previous_release.py` | At level 3, each step also runs a load and two by-query tasks. | It only adds steps. |
 | `VectorSearchIT`, the filtered marker | Finds the marker by its `op`, instead of as the second event, and reads the first event before the split. | It failed once with an empty `after`, as the filtered copy of the document has. Two shards deliver the copy and the marker, in no promised order. It now also checks the kinds of all three events. |
+| `ClusterSimulation`, a document that does not expire | Sends `confirm_clock`, if the seed has stepped a clock by over 10 s and health asks for it. | The correction of a majority's slow clocks is a forward jump, which must delay expiry since suspects-4; seed 17 with search replicas failed on that. The document must still expire, and without a step no confirmation is sent. |
+| `OpenSearchComparisonIT.appliesScriptsAlike` | Compares `+=` and `-=` of a fraction with OpenSearch's `a = a + b`, and of `1e7` with its integer sum. | OpenSearch drops that fraction and rounds a large `long`, which was suspects-12. The same 96 fields must be equal. |

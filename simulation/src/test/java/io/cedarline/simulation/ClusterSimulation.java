@@ -59,6 +59,7 @@ final class ClusterSimulation {
   private final ClusterInspector inspector;
   private final ActionSchedule schedule;
   private final FaultTimer faultTimer;
+  private final ProcessFaults processes;
   private final DiskOverride override;
   private final DiskFaults diskFaults;
   private final Operator operator;
@@ -89,6 +90,7 @@ final class ClusterSimulation {
     inspector = new ClusterInspector(environment);
     schedule = new ActionSchedule(environment, excludedActions);
     faultTimer = new FaultTimer(environment);
+    processes = new ProcessFaults(environment, faultTimer);
     override = new DiskOverride(environment);
     diskFaults = new DiskFaults(environment, faultTimer, inspector, override);
     operator = new Operator(environment, history);
@@ -131,7 +133,6 @@ final class ClusterSimulation {
 
   private void formCluster() {
     ActionSchedule earlyFaults = new ActionSchedule(environment, excludedActions);
-    ProcessFaults processes = new ProcessFaults(environment, faultTimer);
     earlyFaults.repeatOnMachine("early-power-loss", 10, 1000, processes::losePower);
     earlyFaults.repeatOnMachine("early-crash", 10, 1000, processes::crashInsideTask);
     earlyFaults.repeatSometimes(
@@ -201,7 +202,6 @@ final class ClusterSimulation {
   }
 
   private void startFaults() {
-    ProcessFaults processes = new ProcessFaults(environment, faultTimer);
     schedule.repeatOnMachine("transfer", 3, 3000, processes::transferLeadership);
     schedule.repeatOnMachine("kill", 4, 6000, processes::kill);
     schedule.repeatOnMachine("shutdown", 6, 8000, processes::shutDown);
@@ -332,7 +332,22 @@ final class ClusterSimulation {
   }
 
   private Optional<String> findUnexpiredDocument() {
-    return history.findDocumentWithExpiryTime().map(id -> "document " + id + " does not expire");
+    Optional<String> id = history.findDocumentWithExpiryTime();
+    if (id.isPresent() && processes.hasSteppedClock()) {
+      confirmClocksOnRequest();
+    }
+    return id.map(each -> "document " + each + " does not expire");
+  }
+
+  /** The correction of a majority's slow clocks is a forward jump, which an operator confirms. */
+  private void confirmClocksOnRequest() {
+    ClusterNode node = environment.pickFrom(environment.getReadyMachines()).getNode();
+    boolean isRequested =
+        scheduler.awaitResult(node.getHealth().getHealth(INDEX)).listProblems().stream()
+            .anyMatch(problem -> problem.contains("confirm_clock"));
+    if (isRequested) {
+      awaitSuccess("the clocks are not confirmed", each -> each.getClockJumps().confirmClocks());
+    }
   }
 
   private Optional<String> findFeedLag() {

@@ -177,12 +177,15 @@ class OpenSearchComparisonIT {
     cluster.createIndex(indexPath.substring(1), definition);
     ObjectNode document = RandomChoices.createObject();
     StringBuilder source = new StringBuilder();
+    StringBuilder peerSource = new StringBuilder();
     for (Object value : List.of(20, -3, 19.99, 9007199254740993L)) {
       for (String statement : List.of("$ += %s;", "$ -= %s;", "$ = $ + %s;", "$ = $ - %s;")) {
         for (String operand : List.of("7", "3L", "0.5", "1e7", "params.whole", "params.fraction")) {
           String field = "f" + document.size();
           document.putPOJO(field, value);
           source.append(statement.formatted(operand).replace("$", "ctx._source." + field));
+          peerSource.append(
+              createExactStatement(statement, operand).replace("$", "ctx._source." + field));
         }
       }
     }
@@ -193,9 +196,11 @@ class OpenSearchComparisonIT {
         .putObject("params")
         .put("whole", -2)
         .put("fraction", 1.75);
+    ObjectNode peerUpdate = update.deepCopy();
+    peerUpdate.withObjectProperty("script").put("source", peerSource.toString());
     for (String result : List.of("created", "updated", "updated")) {
       JsonNode expected =
-          peer.send("POST", indexPath + "/_update/a", update.toString()).requireSuccess();
+          peer.send("POST", indexPath + "/_update/a", peerUpdate.toString()).requireSuccess();
       JsonNode actual =
           cluster
               .getClient()
@@ -206,6 +211,18 @@ class OpenSearchComparisonIT {
           .hasSize(document.size())
           .containsExactlyInAnyOrderElementsOf(expected.at("/get/_source").properties());
     }
+  }
+
+  /** Painless computes {@code +=} of a double in doubles, and casts that to the stored type. */
+  private static String createExactStatement(String statement, String operand) {
+    if (statement.startsWith("$ = ")) {
+      return statement.formatted(operand);
+    }
+    return switch (operand) {
+      case "0.5", "params.fraction" -> "$ = $ %s %s;".formatted(statement.charAt(2), operand);
+      case "1e7" -> statement.formatted("10000000");
+      default -> statement.formatted(operand);
+    };
   }
 
   @Test

@@ -17,6 +17,7 @@ public final class ProcessFaults {
   private final Environment environment;
   private final RandomGenerator random;
   private final FaultTimer timer;
+  private boolean hasSteppedClock;
 
   public ProcessFaults(Environment environment, FaultTimer timer) {
     this.environment = environment;
@@ -89,9 +90,15 @@ public final class ProcessFaults {
   }
 
   public void jumpClock(Machine machine) {
-    machine.setWallClockOffset(
-        Duration.ofSeconds(environment.pick(-86_400, -700, -3, 3, 700, 86_400)));
+    int offsetSeconds = environment.pick(-86_400, -700, -3, 3, 700, 86_400);
+    hasSteppedClock |= Math.abs(offsetSeconds) > 10;
+    machine.setWallClockOffset(Duration.ofSeconds(offsetSeconds));
     timer.undoLater(() -> machine.setWallClockOffset(Duration.ZERO));
+  }
+
+  /** Returns whether a clock has stepped by more than the nodes tolerate. */
+  public boolean hasSteppedClock() {
+    return hasSteppedClock;
   }
 
   public void transferLeadership(Machine machine) {
