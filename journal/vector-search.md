@@ -116,3 +116,13 @@ merges reuse the graphs that exist. A search that ends among copies therefore ta
 
 Only 2 × `k` + 4 candidates used to get exact scores, so `ef_search` could not make up for a coarse quantisation (discovery-7). Now all do. Stopping once the observed errors
 can no longer change the page would read less, but is another guess. The results at the top of this page predate that change.
+
+Both changes together cost these searches per CPU second, at a recall of at least 0.997 before and after. The command was `experiments/vector-search-cpu.sh node DIRECTORY 50000 4 low_rank 1 200`,
+run alternately on 32 otherwise idle AMD EPYC cores. That data has no copies, so the cost of a scan is not included.
+
+| Filter matches | Before | After |
+|---|---|---|
+| All | 921, 691, 778 | 752, 650, 586 |
+| 1/2 | 497, 458, 514 | 464, 476, 423 |
+| 1/10 | 1,472, 1,163, 1,436 | 850, 978, 926 |
+| 1/100 | 3,832, 3,386, 3,308 | 2,009, 2,401, 2,134 |
