@@ -22,6 +22,8 @@ Only the last was built; the others have no numbers.
   latest 1 MiB of them are kept. Without its plan, a restored task reports a 409 and changes nothing.
 - The tasks are read before and after each index, not once for the backup: no rollover can lie within that time, so the pinned definition fits the pages. The restore merges the entries
   of a task, and takes the latest position.
+- The first version read the tasks linearizably, and so broke backups without a metadata majority, as `MetadataOutageIT` showed. Such a backup now uses its node's state, and gives a
+  running task no plan, because its position may be behind the pages.
 - A restored task waits for its key. `restore --as` makes a copy beside a live index, and nobody expects that copy to change by itself.
 - The replay cannot tell the task's own changes from edits after the restore, so such an edit stays counted as a change. If the first task counted a conflict for an edit that the backup
   lacks, the replay changes that match in addition to the counts.

@@ -280,7 +280,7 @@ public final class ClusterNode {
     tasks = new TaskService(clock, timers, editor);
     byQuery =
         new ByQueryService(
-            runtime, clusterClock, timers, metadata, router, documents, search, backups);
+            runtime, clusterClock, timers, metadata, fences, router, documents, search, backups);
     byQuery.getControllers().forEach(metadataGroup::addController);
     metadataGroup.addController(new WriteHistoryAger(clock, metadata));
     metadataGroup.addController(

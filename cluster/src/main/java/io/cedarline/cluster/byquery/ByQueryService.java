@@ -10,6 +10,7 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.distributedsearch.SearchService;
+import io.cedarline.metadata.fence.Fences;
 import io.cedarline.metadata.group.ClusterController;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.routing.Deadline;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class ByQueryService {
   private final Clock clock;
   private final MetadataClient metadata;
+  private final Fences fences;
   private final TaskPlanner planner;
   private final ByQueryController controller;
   private final TaskAger ager;
@@ -51,12 +53,14 @@ public final class ByQueryService {
       Clock clock,
       EventLoop timers,
       MetadataClient metadata,
+      Fences fences,
       ShardRouter router,
       DocumentCoordinator documents,
       SearchService search,
       BackupService backups) {
     this.clock = clock;
     this.metadata = metadata;
+    this.fences = fences;
     MatchScanner scanner = new MatchScanner(search);
     planner =
         new TaskPlanner(
@@ -273,16 +277,29 @@ public final class ByQueryService {
                     null));
   }
 
-  /** Completes with the keyed tasks of an index, as of a time after the call. */
+  /**
+   * Completes with the keyed tasks of an index, as of a time after the call. A backup must work
+   * without a metadata majority, so after {@code timeout} this node's state serves instead.
+   */
   public CompletableFuture<List<ExportedTask>> exportTasks(String indexName, Duration timeout) {
     return metadata
         .readLatestState(timeout)
-        .thenApply(
-            state ->
-                ExportedTask.listTasks(
-                    requireFourthLevel(state),
-                    IndexNames.resolveSingle(state, indexName),
-                    clock.getEpochMillis()));
+        .handle(
+            (latest, failure) ->
+                failure == null
+                    ? CompletableFuture.completedFuture(listTasks(latest, true, indexName))
+                    : fences
+                        .resolveIndex(state -> IndexNames.resolveSingle(state, indexName))
+                        .thenApply(index -> listTasks(index.state(), false, indexName)))
+        .thenCompose(tasks -> tasks);
+  }
+
+  private List<ExportedTask> listTasks(ClusterState state, boolean isLatest, String indexName) {
+    return ExportedTask.listTasks(
+        requireFourthLevel(state),
+        isLatest,
+        IndexNames.resolveSingle(state, indexName),
+        clock.getEpochMillis());
   }
 
   public CompletableFuture<Void> importTasks(ImportByQuery command, Duration timeout) {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * 4.
  *
  * @param completed whether the task will write nothing more
- * @param progress null if the task has no pin, or its scan is no longer stored
+ * @param progress null if the task has no pin, its scan is no longer stored, or it may be beyond
+ *     the position that the exporting node knows
  */
 public record ExportedTask(
     String id,
@@ -56,15 +57,16 @@ public record ExportedTask(
   public record Progress(Plan plan, List<UUID> scanOrder, Checkpoint position) {}
 
   /** Returns the tasks in {@code state} that cover {@code index} and answer retries. */
-  static List<ExportedTask> listTasks(ClusterState state, IndexMetadata index, long epochMillis) {
+  static List<ExportedTask> listTasks(
+      ClusterState state, boolean isLatest, IndexMetadata index, long epochMillis) {
     return state.tasks().values().stream()
         .filter(task -> task.isRetained(epochMillis, state.featureLevel()))
         .filter(task -> KeyedTasks.getKey(task).indexUuids().contains(index.uuid()))
-        .map(task -> exportTask(task, index))
+        .map(task -> exportTask(task, isLatest, index))
         .toList();
   }
 
-  private static ExportedTask exportTask(Task task, IndexMetadata index) {
+  private static ExportedTask exportTask(Task task, boolean isLatest, IndexMetadata index) {
     ByQueryState state = Objects.requireNonNull(task.byQuery());
     RequestKey key = KeyedTasks.getKey(task);
     Scan scan =
@@ -84,7 +86,7 @@ public record ExportedTask(
         state.totalCount(),
         replay == null ? state.cancelled() : replay.cancelled(),
         state.result().withFailures(failures),
-        scan == null || !scan.plan().isPinned()
+        scan == null || !scan.plan().isPinned() || !(isLatest || task.isCompleted())
             ? null
             : exportProgress(scan.plan(), replay == null ? scan.position() : replay.end(), index));
   }

@@ -18,6 +18,7 @@ import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.metadata.group.MetadataClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
  * The endpoints by which {@code cedarline backup} and {@code restore} carry keyed by-query tasks.
  */
 public record TaskBackupRoutes(ByQueryService byQuery) {
+  /** Longer than an election of the metadata leader. */
+  private static final Duration LATEST_STATE_TIMEOUT = Duration.ofSeconds(5);
+
   public void register(Router router) {
     router.add(
         Route.of(Role.ADMIN, GET).at("/{index}/_backup/_tasks").handledBy(this::exportTasks));
@@ -34,7 +38,7 @@ public record TaskBackupRoutes(ByQueryService byQuery) {
 
   private CompletableFuture<RestResponse> exportTasks(RestRequest request) {
     return byQuery
-        .exportTasks(request.getPathParameter("index"), MetadataClient.DEFAULT_TIMEOUT)
+        .exportTasks(request.getPathParameter("index"), LATEST_STATE_TIMEOUT)
         .thenApplyAsync(
             tasks -> RestResponse.ofJson(200, Map.of("tasks", tasks)), request.getExecutor());
   }
