@@ -166,6 +166,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [synonym-agreement](synonym-agreement.md) | One search, one set of synonyms (search-22) |
 | [tasks](tasks.md) | A task stores its goal and its decisions, not its steps |
 | [test-changes-after-0.3.0](test-changes-after-0.3.0.md) | Tests that changed with the contracts after 0.3.0 |
+| [test-changes-after-0.4.0](test-changes-after-0.4.0.md) | Changes of existing tests after release 0.4.0 |
 | [test-changes-second-reader](test-changes-second-reader.md) | Second reading of the test changes after 0.4.0 |
 | [test-changes](test-changes.md) | Review of changes to fault tests |
 | [third-voter](third-voter.md) | A third voter for `number_of_replicas: 1` |

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,23 @@ class WriteOrderTest {
     assertThat(allResults)
         .map(TestDocuments::getStatus)
         .hasSameElementsAs(expectsKeyRefusals ? List.of(200, 422) : List.of(200));
+  }
+
+  @Test
+  void busyIdOfADualWriteThroughTwoAliasesIsSavedInTime() {
+    cluster.createIndex("old", "{\"aliases\": {\"live\": {}}}");
+    cluster.createIndex("new", "{\"aliases\": {\"next\": {}}}");
+    List<WriteItem> items =
+        IntStream.range(0, 1000)
+            .mapToObj(
+                i -> TestDocuments.createIndexItem(i % 2 == 0 ? "live" : "next", "a", "{}", null))
+            .toList();
+
+    var bulk = TestDocuments.writeBulk(cluster.getProcess(0), items, null);
+    cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(bulk).isDone();
+    assertThat(bulk.resultNow()).map(TestDocuments::getStatus).containsOnly(200);
   }
 
   @Test

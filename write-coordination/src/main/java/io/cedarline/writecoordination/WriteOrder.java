@@ -6,8 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +15,9 @@ import java.util.stream.Stream;
  * of two indices can resolve to the same one.
  */
 final class WriteOrder {
+  /** Each run of an id's writes to one index takes a commit of its own. */
+  private static final int MAX_RUN_COUNT = 8;
+
   private record Destination(String id, String indexName, boolean awaitsCreation) {
     static Destination of(PendingWrite write) {
       return new Destination(
@@ -41,20 +44,24 @@ final class WriteOrder {
 
   /**
    * An alias can move to the index of a later write, which therefore waits for it. If the aliases
-   * of one id have one index, all writes to that go first. Otherwise only the first run of writes
-   * to one index does.
+   * of one id have several indices, only the first run of writes to one index goes first.
+   * Otherwise, or beyond {@link #MAX_RUN_COUNT}, all writes to the index of the first alias do.
    */
   private static Stream<PendingWrite> streamDeferredWrites(List<PendingWrite> writesOfId) {
+    List<Destination> destinations = writesOfId.stream().map(Destination::of).toList();
     List<Destination> aliasDestinations =
         writesOfId.stream().filter(WriteOrder::usesAlias).map(Destination::of).distinct().toList();
-    Destination first =
-        aliasDestinations.size() == 1
-            ? aliasDestinations.getFirst()
-            : Destination.of(writesOfId.getFirst());
-    Predicate<PendingWrite> goesToFirst = write -> Destination.of(write).equals(first);
-    return aliasDestinations.size() > 1
-        ? writesOfId.stream().dropWhile(goesToFirst)
-        : writesOfId.stream().filter(goesToFirst.negate());
+    long runCount =
+        1
+            + IntStream.range(1, destinations.size())
+                .filter(i -> !destinations.get(i).equals(destinations.get(i - 1)))
+                .count();
+    if (aliasDestinations.size() > 1 && runCount <= MAX_RUN_COUNT) {
+      return writesOfId.stream()
+          .dropWhile(write -> Destination.of(write).equals(destinations.getFirst()));
+    }
+    Destination first = (aliasDestinations.isEmpty() ? destinations : aliasDestinations).getFirst();
+    return writesOfId.stream().filter(write -> !Destination.of(write).equals(first));
   }
 
   /**

@@ -1,0 +1,12 @@
+# operations-80: a dual write through two aliases timed out
+
+A model tester of the second fix of [retries-15](retries-15-order-across-names.md) wrote 5,000 edits through two aliases each. The busiest id had about
+670, and over 1,000 items got 503 or 504 on an idle cluster. Release 0.4.0 saved all within 2.3 s.
+
+The fix sent such an id one run at a time, which here meant 1,340 commits in turn. That entry's table had predicted it, and calling the case rare was wrong.
+
+An id with more than eight runs is sent one index at a time again. If an alias then really moves to the other's index, an overtaken item gets the final 409.
+The test is `WriteOrderTest.busyIdOfADualWriteThroughTwoAliasesIsSavedInTime`.
+
+What remains for such an id: if the second index's items fail with a 503, and their alias moves to the first index before the retry, they land on top of
+later items. An exact fix needs a precondition on the index in the retry.
