@@ -22,6 +22,11 @@ and names both ways on. A node with an ancestor joins as before, so an honest `t
 
 The gap follows every reboot of a sole voter, not only `trust-disk`: a disk from before its peers joined waits for nobody. Its end follows the clock, so that a second restore of the same snapshot also skips the versions of the first.
 
+## Wrong guess
+
+The first version stopped every node in a gap. `SearchReplicasTest.theSoleVoterDoesNotReuseTheTermOfAStoppedReplicasLostEntries` then failed: its search node's later versions held only the registrations of restarts,
+so nothing was lost by joining. A gap now carries a digest of what requests and placement had stored, and a node with the same digest joins.
+
 ## Cost and limit
 
 One log entry after each such reboot, and versions with 16 digits. A state lists its last 16 gaps, so a peer that is absent for more reboots adopts the voter's state. The operator still gives up one side's changes.

@@ -182,7 +182,7 @@ public final class LocalState {
 
   private boolean divergesFromLatestState(StateDelta delta) {
     return delta.clusterUuid().equals(latestState.clusterUuid())
-        && delta.versionGaps().stream().anyMatch(gap -> gap.contains(latestState.version()));
+        && delta.versionGaps().stream().anyMatch(gap -> gap.omitsChangesOf(latestState));
   }
 
   /** Either state may hold acknowledged changes, so only the operator can give one up. */

@@ -6,7 +6,6 @@ import io.cedarline.common.codec.Codec;
 import io.cedarline.metadata.group.MetadataProtocol.Rejection;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.StateDelta;
-import io.cedarline.metadata.state.VersionGap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,7 +67,9 @@ final class MetadataImage {
     long version = change.delta().version();
     if (state.isFormed()
         && version > state.version() + 1
-        && !change.delta().versionGaps().contains(new VersionGap(state.version(), version))) {
+        && change.delta().versionGaps().stream()
+            .noneMatch(
+                gap -> gap.lastVersion() == state.version() && gap.nextVersion() == version)) {
       // The log has lost the skipped versions, with their receipts.
       receipts.clear();
       evictedVersion = version;

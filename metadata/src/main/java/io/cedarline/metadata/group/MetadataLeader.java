@@ -215,7 +215,7 @@ final class MetadataLeader {
       return;
     }
     if (mayRepeatVersions(base)) {
-      VersionGap gap = VersionGap.create(base.version(), clock.getEpochMillis());
+      VersionGap gap = VersionGap.create(base, clock.getEpochMillis());
       ClusterState next =
           base.toBuilder().addVersionGap(gap).build(base.clusterUuid(), gap.nextVersion());
       group.propose(new Change(StateDelta.of(next), List.of()).encode());
