@@ -23,7 +23,7 @@ Only the last was built. The others were rejected by reasoning, and have no numb
   default. Whether a text expands is found by compiling that clause without an index: a synonym of two words turns `match_bool_prefix` into a phrase prefix, which no list of
   query types can know.
 - The expansions come from a search that takes the ordinary path, so they are those that a client's search would have used. Each node reports them with its hash ranges. If their union
-  is within every `max_expansions`, one list serves all ranges; otherwise each range keeps its own. The first idea, the lowest terms of the whole index, would have matched fewer
+  is within every `max_expansions` and the clause limit, one list serves all ranges; otherwise each range keeps its own. The first idea, the lowest terms of the whole index, would have matched fewer
   documents than a search on several nodes.
 - The plan copies a definition only when the index's one changes. Every checkpoint logs the plan, and synonyms can be large.
 - Term statistics are not pinned. A `min_score` on them gets a 400; a `min_score` on `random_score` or a field's value works.

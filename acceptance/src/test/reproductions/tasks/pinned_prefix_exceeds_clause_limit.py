@@ -1,7 +1,6 @@
-"""W21, W22: `_delete_by_query` gets a 400 `too_many_clauses` for a phrase prefix with default
-options, which a search accepts and which release 0.4.0 ran.
+"""W21, W22: `_delete_by_query` must accept a phrase prefix on eight fields, as a search does.
 
-The plan repeats the whole query for each node whose terms differ, and all copies share the limit of
+The plan has one copy of the query for each hash range, and the copies must not share the limit of
 1,024 clauses. --control uses one node. EXECUTABLE selects another release.
 """
 

@@ -29,6 +29,10 @@ public final class CompileBudget {
     this.memory = memory;
   }
 
+  MemoryReservation getMemory() {
+    return memory;
+  }
+
   /** Returns a budget with the same memory account. */
   CompileBudget createEmptyBudget() {
     return new CompileBudget(memory);

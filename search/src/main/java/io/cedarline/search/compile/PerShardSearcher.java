@@ -1,7 +1,6 @@
 package io.cedarline.search.compile;
 
 import io.cedarline.common.runtime.MemoryReservation;
-import io.cedarline.search.memory.LuceneMemory;
 import io.cedarline.search.statistics.StatisticsEpoch;
 import java.util.List;
 import java.util.function.Function;
@@ -37,12 +36,7 @@ public final class PerShardSearcher extends DeterministicSearcher {
   }
 
   private Query compileShard(CompileContext shard, Function<QueryCompiler, Query> compilation) {
-    Query query =
-        QueryCompiler.reportErrors(
-            () ->
-                QueryRewriter.rewriteQuery(
-                    shard.searcher(), compilation.apply(new QueryCompiler(shard))));
-    memory.reserve(LuceneMemory.estimateScorerBytes(shard.searcher(), query));
-    return new ShardQuery(shard.searcher(), QueryCompiler.retainBoosts(query));
+    return ShardQuery.compileQuery(
+        shard.searcher(), () -> compilation.apply(new QueryCompiler(shard)), memory);
   }
 }

@@ -49,18 +49,25 @@ public record QueryPin(
 
   private Query compileRanges(CompileContext context, QueryNode node) {
     IndexSchema schema = IndexSchema.of(definition);
+    List<RangeExpansions> parts = selectParts(context.searcher().getIndexReader());
     BooleanQuery.Builder union = new BooleanQuery.Builder();
-    for (RangeExpansions part : selectParts(context.searcher().getIndexReader())) {
-      Query query = new QueryCompiler(context.withPin(schema, part.createResolver())).compile(node);
-      if (expansions.size() == 1) {
-        return query;
+    for (RangeExpansions part : parts) {
+      QueryCompiler compiler = new QueryCompiler(context.withPin(schema, part.createResolver()));
+      if (parts.size() == 1) {
+        return compiler.compile(node);
       }
+      Query query =
+          ShardQuery.compileQuery(
+              context.searcher(), () -> compiler.compile(node), context.budget().getMemory());
       union.add(addFilter(query, createRangesQuery(part.ranges())), Occur.SHOULD);
     }
     return union.build();
   }
 
-  /** Omits the parts of other shards, whose clauses would count towards the limit. */
+  /**
+   * Omits the parts of other shards, except those whose deleted documents {@code reader} has after
+   * a split.
+   */
   private List<RangeExpansions> selectParts(IndexReader reader) {
     try {
       byte[] minimum = PointValues.getMinPackedValue(reader, MetadataFields.ROUTING_HASH);

@@ -65,8 +65,9 @@ public record RangeExpansions(List<HashRange> ranges, List<Entry> entries) {
     union.forEach(
         (expansion, terms) ->
             termCounts.merge(expansion.computeLimitGroup(), terms.size(), Integer::sum));
-    if (termCounts.entrySet().stream()
-        .anyMatch(each -> each.getValue() > each.getKey().maxCount())) {
+    if (union.values().stream().mapToInt(Set::size).sum() > IndexSearcher.getMaxClauseCount()
+        || termCounts.entrySet().stream()
+            .anyMatch(each -> each.getValue() > each.getKey().maxCount())) {
       return parts;
     }
     return List.of(

@@ -1,8 +1,11 @@
 package io.cedarline.search.compile;
 
+import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.search.index.SegmentIdentity;
+import io.cedarline.search.memory.LuceneMemory;
 import java.io.IOException;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Explanation;
@@ -21,9 +24,18 @@ final class ShardQuery extends Query {
   private final IndexSearcher shard;
   private final Query query;
 
-  ShardQuery(IndexSearcher shard, Query query) {
+  private ShardQuery(IndexSearcher shard, Query query) {
     this.shard = shard;
     this.query = query;
+  }
+
+  /** The clause limit applies to the result of {@code compilation} alone. */
+  static Query compileQuery(
+      IndexSearcher shard, Supplier<Query> compilation, MemoryReservation memory) {
+    Query query =
+        QueryCompiler.reportErrors(() -> QueryRewriter.rewriteQuery(shard, compilation.get()));
+    memory.reserve(LuceneMemory.estimateScorerBytes(shard, query));
+    return new ShardQuery(shard, QueryCompiler.retainBoosts(query));
   }
 
   @Override
