@@ -1,0 +1,9 @@
+# clients-170: `load --restart` reverts the edits of a file without ids that 0.4.0 loaded into a `search_as_you_type`, `completion` or `rank_feature` field
+
+Found by a model tester of the fixes since 0.4.0, on real processes.
+
+- **Symptom.** Every document is replaced, with exit code 0. An edited price returns to its former value, and each row has a second event.
+- **Cause**, read in the code. Since 15f5cecc, `LoadMappings.getDigest` hashes the conversion type of those fields. `DerivedIdPlanner.beginLoad` takes the other
+  digest for a changed type.
+- **Fix.** None was tried.
+- **Test.** `load/restart_after_upgrade_reverts_edits.py` is expected to fail.
