@@ -47,3 +47,4 @@
 | `VectorSearchIT`, the filtered marker | Finds the marker by its `op`, instead of as the second event, and reads the first event before the split. | It failed once with an empty `after`, as the filtered copy of the document has. Two shards deliver the copy and the marker, in no promised order. It now also checks the kinds of all three events. |
 | `ClusterSimulation`, a document that does not expire | Sends `confirm_clock`, if the seed has stepped a clock by over 10 s and health asks for it. | The correction of a majority's slow clocks is a forward jump, which must delay expiry since suspects-4; seed 17 with search replicas failed on that. The document must still expire, and without a step no confirmation is sent. |
 | `OpenSearchComparisonIT.appliesScriptsAlike` | Compares `+=` and `-=` of a fraction with OpenSearch's `a = a + b`, and of `1e7` with its integer sum. | OpenSearch drops that fraction and rounds a large `long`, which was suspects-12. The same 96 fields must be equal. |
+| The simulator's new `MajorityCheck` | Also accepts a membership that is applied within 1 s after the acknowledgement. | It failed seeds 1764 and 2844 with two of four voters. In 2844 the leader had appended the removal of a third, which counts from then, but statuses show only applied memberships. The reachable machines are still those of the request. No second reader has judged this. |

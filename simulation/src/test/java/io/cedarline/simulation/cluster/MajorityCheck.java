@@ -9,6 +9,7 @@ import io.cedarline.raft.Membership;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.simulation.history.Invariant;
 import io.cedarline.simulation.history.WriteRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ import java.util.Objects;
  * time before it acknowledged the write. An instance covers one request, from its creation on.
  */
 public final class MajorityCheck {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+  private static final int MAX_POLL_COUNT = 200;
+
   private final Environment environment;
   private final SimulatedNetwork network;
   private final Machine coordinator;
@@ -60,7 +64,16 @@ public final class MajorityCheck {
     if (!hasFault() || environment.getMachines().stream().anyMatch(Machine::mayHaveDuplicate)) {
       return;
     }
-    List<Machine> reachable = listReachableMachines();
+    checkMemberships(write, shard, listReachableMachines(), MAX_POLL_COUNT);
+  }
+
+  /**
+   * A leader counts a new membership from its append, but a status shows it only once it is
+   * applied. So the check waits for that, with the machines that were reachable at the
+   * acknowledgement.
+   */
+  private void checkMemberships(
+      WriteRecord write, ShardId shard, List<Machine> reachable, int remainingPollCount) {
     // The voters can change during the request, and the replicas learn that at different times.
     List<ReplicaStatus> statuses = new ArrayList<>(initialStatuses);
     statuses.addAll(listStatuses(reachable));
@@ -71,9 +84,19 @@ public final class MajorityCheck {
             .filter(Objects::nonNull)
             .distinct()
             .toList();
-    check(
+    boolean hasMajority =
         memberships.isEmpty()
-            || memberships.stream().anyMatch(membership -> hasMajority(membership, reachable)),
+            || memberships.stream().anyMatch(membership -> hasMajority(membership, reachable));
+    if (!hasMajority && remainingPollCount > 0) {
+      environment
+          .getScheduler()
+          .schedule(
+              POLL_INTERVAL,
+              () -> checkMemberships(write, shard, reachable, remainingPollCount - 1));
+      return;
+    }
+    check(
+        hasMajority,
         Invariant.P5_NO_WRITES_WITHOUT_MAJORITY,
         "{} was acknowledged by {}, which could reach only {}; the shard has {}",
         write,
