@@ -34,3 +34,20 @@ Only the last was built; the others have no numbers.
 `ByQueryRestoreTest` places a task before, across either end of, around and inside a backup. Without the import, its deletions, its cancellation and its task of two indices fail. Its increments
 pass either way, because stored outcomes already protected them. On a real node, an increment of 19,000 of 20,000 documents was backed up after about 500, and restored into another shard count. Its key then
 left exactly 19,000 documents with one increment.
+
+## The replay was too general
+
+A model tester showed four losses and two stalls in the design above (core-82 and core-84 to core-88). The wrong guess was that every untouched match before the position is one that the task
+changed. That fails if the pages are older than the task's start, if they lack the edit for which the task skipped a match, or if another replay has touched the match first.
+
+| Option | Result |
+|---|---|
+| Remove the replay | Sound, but no task that overlaps a backup could be finished. Not built. |
+| Replay every task that started before the pages | Leaves two cases, found by reading. A skipped match whose edit the backup lacks is changed beyond `max_docs`. Of two tasks, the first replay changes a match that only the second had changed. Not built. |
+| Read the tasks of all indices at the start and the end | The reads are not atomic, so a task can still start between two of them. Not built. |
+| Replay only a task that ran before the first page, is the only keyed one on the index, and has not advanced if it has `max_docs` | Chosen, in `BackupEntry`. Every other overlap gets the 409 that changes nothing. |
+
+- Each exported task names all its indices, so the backup adds an entry without a plan to an index that it had copied before the task began.
+- A completed task no longer keeps a scan, which replaces the second point under Details. One that completes during the backup takes its plan from the first read, and its position is the end.
+  A cancelled or failed one has no known position, and gets the 409. Only unfinished tasks are exported with a definition.
+- What remains: the counts of a replay are the first task's, also for a match whose edit was lost or followed the restore.

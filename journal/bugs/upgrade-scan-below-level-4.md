@@ -12,7 +12,7 @@ A completed task keeps its `scan` if all its targets are pinned, which happens o
 
 ## Fix
 
-`FinalScans.createScan` asks for the level itself. It costs nothing.
+`FinalScans.createScan` asks for the level itself. It costs nothing. Since [core-87](core-87-backup-repeats-definitions.md), no completed task keeps a scan, and that class is gone.
 
 ## Test
 

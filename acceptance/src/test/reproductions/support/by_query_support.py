@@ -35,6 +35,11 @@ def describe_counts(response):
     return {**counts, "failures": len(response.get("failures", []))}
 
 
+def is_refused_after_restore(status, response):
+    """Whether the response is the 409 of a task that ran during a backup and cannot be finished."""
+    return status == 409 and "ran during the backup" in str(response.get("failures"))
+
+
 def read_documents(url, index_name):
     """Returns the sources of up to 10,000 documents by id, after a refresh."""
     call_checked(url, "POST", f"/{index_name}/_refresh")

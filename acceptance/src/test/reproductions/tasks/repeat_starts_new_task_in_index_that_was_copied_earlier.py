@@ -7,8 +7,13 @@ runs the task before the backup has finished the first index.
 """
 
 from backup_proxy_support import PROXY_PORT, start_proxy
-from by_query_support import create_index, describe_counts, list_matching_ids
-from operations_support import call_checked, run_checked
+from by_query_support import (
+    create_index,
+    describe_counts,
+    is_refused_after_restore,
+    list_matching_ids,
+)
+from operations_support import call_api, call_checked, run_checked
 from writes_support import index_documents
 
 from cluster import CONTROL, run_reproduction, start_single_node
@@ -20,7 +25,7 @@ LATER_DOCUMENTS = {f"later{number}": {"seller": 42} for number in range(50)}
 
 def delete_listings(url):
     headers = {"Idempotency-Key": "clear-seller-42"}
-    return call_checked(url, "POST", "/listings-*/_delete_by_query", {"query": QUERY}, headers)
+    return call_api(url, "POST", "/listings-*/_delete_by_query", {"query": QUERY}, headers)
 
 
 def main():
@@ -37,7 +42,9 @@ def main():
         print(run_checked("restore", directory, "--url", url))
         for index in INDICES:
             index_documents(url, index, LATER_DOCUMENTS)
-        response = delete_listings(url)
+        status, response = delete_listings(url)
+        if status != 200 and not is_refused_after_restore(status, response):
+            raise RuntimeError(f"the repetition got {status} {response}")
         counts = {
             index: len(LATER_DOCUMENTS.keys() - list_matching_ids(url, index, QUERY))
             for index in INDICES

@@ -3,12 +3,18 @@ a restore into a new cluster, the advised repetition reports `deleted: 200`, but
 matches of the first index.
 
 A proxy delays the last request of the backup, as further pages of a large index would. --control
-runs the task before the backup has finished the first index.
+runs the task before the backup has finished the first index. A refusal passes if it changes
+nothing.
 """
 
 from backup_proxy_support import PROXY_PORT, start_proxy
-from by_query_support import create_index, describe_counts, list_matching_ids
-from operations_support import Deployment, call_checked, run_checked
+from by_query_support import (
+    create_index,
+    describe_counts,
+    is_refused_after_restore,
+    list_matching_ids,
+)
+from operations_support import Deployment, call_api, run_checked
 from writes_support import index_documents
 
 from cluster import CONTROL, run_reproduction
@@ -19,7 +25,7 @@ QUERY = {"term": {"seller": 42}}
 
 def delete_listings(url):
     headers = {"Idempotency-Key": "ban-seller-42"}
-    return call_checked(url, "POST", "/listings-*/_delete_by_query", {"query": QUERY}, headers)
+    return call_api(url, "POST", "/listings-*/_delete_by_query", {"query": QUERY}, headers)
 
 
 def main():
@@ -38,13 +44,16 @@ def main():
         source.kill()
         (target,) = deployment.form_cluster(1, first_slot=1, directory_prefix="new-")
         print(run_checked("restore", directory, "--url", target.url))
-        response = delete_listings(target.url)
+        status, response = delete_listings(target.url)
         counts = {index: len(list_matching_ids(target.url, index, QUERY)) for index in INDICES}
-        if not any(counts.values()):
+        if is_refused_after_restore(status, response):
+            is_unchanged = counts == dict.fromkeys(INDICES, 100) | (
+                {INDICES[1]: 0} if CONTROL else {}
+            )
+            return None if is_unchanged else f"a refused repetition left these matches: {counts}"
+        if status == 200 and not any(counts.values()):
             return None
-        return (
-            f"the response is 200 {describe_counts(response)}, but these matches remain: {counts}"
-        )
+        return f"the response is {status} {describe_counts(response)}; matches remain: {counts}"
 
 
 run_reproduction(main)

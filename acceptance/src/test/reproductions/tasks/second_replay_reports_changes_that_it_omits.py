@@ -3,12 +3,19 @@ restore, the operator repeats both in their order. The deletion reports `deleted
 nothing.
 
 No client writes after the restore. A proxy delays the last request of the backup, as further pages
-of a large index would. --control reprices before the backup.
+of a large index would. --control reprices before the backup. A refusal passes if it
+changes nothing.
 """
 
 from backup_proxy_support import PROXY_PORT, start_proxy
-from by_query_support import create_index, describe_counts, list_matching_ids
-from operations_support import call_checked, run_checked
+from by_query_support import (
+    create_index,
+    describe_counts,
+    is_refused_after_restore,
+    list_matching_ids,
+    read_documents,
+)
+from operations_support import call_api, run_checked
 from writes_support import index_documents
 
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node
@@ -18,14 +25,12 @@ QUERY = {"term": {"seller": 42}}
 
 def reprice_listings(url):
     body = {"script": "ctx._source.price -= 5"}
-    return call_checked(
-        url, "POST", "/listings/_update_by_query", body, {"Idempotency-Key": "sale"}
-    )
+    return call_api(url, "POST", "/listings/_update_by_query", body, {"Idempotency-Key": "sale"})
 
 
 def delete_listings(url):
     headers = {"Idempotency-Key": "ban-seller-42"}
-    return call_checked(url, "POST", "/listings/_delete_by_query", {"query": QUERY}, headers)
+    return call_api(url, "POST", "/listings/_delete_by_query", {"query": QUERY}, headers)
 
 
 def main():
@@ -43,14 +48,16 @@ def main():
             raise RuntimeError("the first deletion left matches")
         send_checked(url, "DELETE", "/listings")
         print(run_checked("restore", directory, "--url", url))
+        restored_documents = read_documents(url, "listings")
         reprice_listings(url)
-        response = delete_listings(url)
+        status, response = delete_listings(url)
+        if is_refused_after_restore(status, response):
+            is_unchanged = read_documents(url, "listings") == restored_documents
+            return None if is_unchanged else "a refused repetition changed documents"
         remaining_count = len(list_matching_ids(url, "listings", QUERY))
-        if remaining_count == 0:
+        if status == 200 and remaining_count == 0:
             return None
-        return (
-            f"the response is 200 {describe_counts(response)}, but {remaining_count} matches remain"
-        )
+        return f"it got {status} {describe_counts(response)}, but {remaining_count} matches remain"
 
 
 run_reproduction(main)

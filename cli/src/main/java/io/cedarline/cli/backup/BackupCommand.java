@@ -122,7 +122,12 @@ public final class BackupCommand implements Callable<Integer> {
               consumer.path("index").asText());
     }
     return results.stream()
-        .map(result -> result.consumers().addTo(result.entry(), movedConsumers))
+        .map(
+            result ->
+                result
+                    .consumers()
+                    .addTo(result.entry(), movedConsumers)
+                    .withTasks(TaskBackup.completeEntries(result, results)))
         .toList();
   }
 }

@@ -2,6 +2,7 @@ package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.cluster.byquery.BackupEntry;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.FeatureLevel;
@@ -25,10 +26,15 @@ final class IndexBackup {
   private static final Duration DESCRIPTION_RETRY_DELAY = Duration.ofMillis(200);
 
   /**
-   * @param entry lacks the consumers, which {@code consumers} adds
+   * @param entry lacks the consumers, which {@code consumers} adds, and the tasks
+   * @param tasks null below feature level 4
    * @param featureLevel that of the cluster after the last page, so it covers every row
    */
-  record Result(Manifest.Index entry, ConsumerBackup consumers, int featureLevel) {}
+  record Result(
+      Manifest.Index entry,
+      ConsumerBackup consumers,
+      @Nullable List<BackupEntry> tasks,
+      int featureLevel) {}
 
   private final Transfer transfer;
   private final String name;
@@ -130,7 +136,7 @@ final class IndexBackup {
       JsonNode firstDescription,
       JsonNode aliases,
       @Nullable JsonNode loads,
-      @Nullable JsonNode tasks,
+      @Nullable List<BackupEntry> tasks,
       List<JsonNode> consumers,
       BackupDirectory directory,
       int indexNumber)
@@ -153,14 +159,14 @@ final class IndexBackup {
             description.get("write_histories"),
             null,
             loads,
-            tasks,
+            null,
             List.of(),
             documentCount,
             partCount,
             pageCount,
             nextSequence,
             keyWatermark);
-    return new Result(entry, consumerBackup, description.path("feature_level").asInt());
+    return new Result(entry, consumerBackup, tasks, description.path("feature_level").asInt());
   }
 
   /** Within a generation fields are only added, so the last mappings fit every page. */

@@ -143,6 +143,25 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
           keyWatermark);
     }
 
+    Index withTasks(@Nullable JsonNode newTasks) {
+      return new Index(
+          name,
+          uuid,
+          originalUuid,
+          definition,
+          mappingHistory,
+          writeHistories,
+          feeds,
+          loads,
+          newTasks,
+          consumers,
+          documentCount,
+          partCount,
+          pageCount,
+          nextSequence,
+          keyWatermark);
+    }
+
     boolean hasHistories() {
       return mappingHistory != null;
     }

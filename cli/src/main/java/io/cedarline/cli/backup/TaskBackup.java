@@ -1,9 +1,10 @@
 package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.client.http.ApiClient;
+import io.cedarline.cluster.byquery.BackupEntry;
+import io.cedarline.cluster.byquery.ExportedTask;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.FeatureLevel;
 import java.io.IOException;
@@ -12,16 +13,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the keyed by-query tasks of one index.
  *
- * @param completedIds the tasks whose changes are all in the pages; null below feature level 4
+ * @param firstTasks the tasks before the first page; null below feature level 4
  */
-record TaskBackup(Transfer transfer, String indexName, @Nullable Set<JsonNode> completedIds) {
+record TaskBackup(Transfer transfer, String indexName, @Nullable List<ExportedTask> firstTasks) {
   private static final int MAX_REQUEST_BYTES = 256 << 10;
 
   /** Call it before the first page. */
@@ -30,33 +30,36 @@ record TaskBackup(Transfer transfer, String indexName, @Nullable Set<JsonNode> c
     return new TaskBackup(
         transfer,
         indexName,
-        featureLevel < FeatureLevel.FOURTH
-            ? null
-            : readTasks(transfer, indexName)
-                .valueStream()
-                .filter(task -> task.path("completed").asBoolean())
-                .map(task -> task.path("id"))
-                .collect(Collectors.toSet()));
+        featureLevel < FeatureLevel.FOURTH ? null : readTasks(transfer, indexName));
   }
 
-  private static JsonNode readTasks(Transfer transfer, String indexName) throws IOException {
+  private static List<ExportedTask> readTasks(Transfer transfer, String indexName)
+      throws IOException {
     String path = "/" + ApiClient.encodeComponent(indexName) + "/_backup/_tasks";
-    return transfer.sendRequest("GET", path, null).path("tasks");
+    JsonNode tasks = transfer.sendRequest("GET", path, null).required("tasks");
+    return List.of(Json.MAPPER.treeToValue(tasks, ExportedTask[].class));
   }
 
   /** Call it after the last page, so that no page has a change beyond the position of a task. */
-  @Nullable JsonNode readEntries() throws IOException {
-    if (completedIds == null) {
-      return null;
+  @Nullable List<BackupEntry> readEntries() throws IOException {
+    return firstTasks == null
+        ? null
+        : BackupEntry.createEntries(firstTasks, readTasks(transfer, indexName));
+  }
+
+  /** Returns the tasks of {@code result}, which is one of {@code results}, for the manifest. */
+  static @Nullable JsonNode completeEntries(
+      IndexBackup.Result result, List<IndexBackup.Result> results) {
+    Map<UUID, List<BackupEntry>> entriesByIndex = new LinkedHashMap<>();
+    for (IndexBackup.Result each : results) {
+      if (each.tasks() != null) {
+        entriesByIndex.put(UUID.fromString(each.entry().uuid()), each.tasks());
+      }
     }
-    ArrayNode entries = Json.MAPPER.createArrayNode();
-    for (JsonNode task : readTasks(transfer, indexName)) {
-      entries
-          .addObject()
-          .put("contained", completedIds.contains(task.path("id")))
-          .set("task", task);
-    }
-    return entries;
+    UUID indexUuid = UUID.fromString(result.entry().uuid());
+    return entriesByIndex.isEmpty()
+        ? null
+        : Json.MAPPER.valueToTree(BackupEntry.completeEntries(indexUuid, entriesByIndex));
   }
 
   /** Sends the entries of each task together, because a task can span indices. */
@@ -100,7 +103,7 @@ record TaskBackup(Transfer transfer, String indexName, @Nullable Set<JsonNode> c
       JsonNode task = entries.getFirst().path("task");
       output.printf(
           "The by-query task on %s with the key %s ran during the backup. Repeat its request with"
-              + " that key to finish it.%n",
+              + " that key: it finishes the task, or gets a 409 that says what to do.%n",
           task.path("expression"), task.path("keyText"));
     }
   }

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata commands of by-query tasks. */
@@ -141,16 +142,15 @@ final class ByQueryCommands {
   record CompleteByQuery(String taskId) implements ControllerCommand {
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
-      return FinalScans.dropOldestScans(
-          updateRunningTask(
-              state,
-              taskId,
-              (task, last) -> {
-                ByQueryState current = correctConflictCount(last);
-                return task.withByQuery(current.withoutPlan(FinalScans.createScan(current, state)))
-                    .withProgress(computeFinalProgress(current))
-                    .complete(epochMillis, null);
-              }));
+      return updateRunningTask(
+          state,
+          taskId,
+          (task, last) -> {
+            ByQueryState current = correctConflictCount(last);
+            return task.withByQuery(current.withoutPlan())
+                .withProgress(computeFinalProgress(current))
+                .complete(epochMillis, null);
+          });
     }
   }
 
@@ -206,6 +206,15 @@ final class ByQueryCommands {
         "writing", Math.min(1, finishedCount / Math.max(1, state.totalCount())), 0, 0);
   }
 
+  /** From feature level 4, the copies that restores make of a task count once. */
+  private static long countKeys(ClusterState state, long epochMillis) {
+    Stream<String> keys =
+        state.tasks().values().stream()
+            .filter(task -> task.answersRetries(epochMillis))
+            .map(task -> KeyedTasks.getKey(task).text());
+    return (state.featureLevel() < FeatureLevel.FOURTH ? keys : keys.distinct()).count();
+  }
+
   static void checkAdmission(ClusterState state, boolean hasKey, long epochMillis) {
     if (state.featureLevel() < FeatureLevel.THIRD) {
       throw new CedarlineException(
@@ -220,9 +229,7 @@ final class ByQueryCommands {
           ErrorType.REJECTED,
           "%d by-query tasks are running; retry later, or cancel one".formatted(MAX_RUNNING_COUNT));
     }
-    if (hasKey
-        && tasks.stream().filter(task -> task.answersRetries(epochMillis)).count()
-            >= MAX_KEYED_COUNT) {
+    if (hasKey && countKeys(state, epochMillis) >= MAX_KEYED_COUNT) {
       throw new CedarlineException(
           ErrorType.REJECTED,
           "%d by-query tasks with an [Idempotency-Key] are within [index.idempotency.retention]; retry later, or use [_bulk]"

@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * 4.
  *
  * @param completed whether the task will write nothing more
- * @param progress null if the task has no pin, its scan is no longer stored, or it may be beyond
- *     the position that the exporting node knows
+ * @param indexUuids all indices of the task
+ * @param progress null if the task has completed or has no pin, or if it may be beyond the position
+ *     that the exporting node knows
  */
 public record ExportedTask(
     String id,
     Task.Type type,
     String expression,
+    List<UUID> indexUuids,
     long durationMillis,
     boolean completed,
     String keyText,
@@ -42,9 +44,11 @@ public record ExportedTask(
     @Nullable Progress progress) {
 
   public ExportedTask {
-    if (Stream.of(id, type, expression, keyText, requestDigest, result).anyMatch(Objects::isNull)) {
+    if (Stream.of(id, type, expression, indexUuids, keyText, requestDigest, result)
+        .anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException(
-          "a task requires [id], [type], [expression], [keyText], [requestDigest] and [result]");
+          "a task requires [id], [type], [expression], [indexUuids], [keyText], [requestDigest]"
+              + " and [result]");
     }
   }
 
@@ -54,7 +58,28 @@ public record ExportedTask(
    * @param plan has at most the target of the backup's index, with its definition
    * @param scanOrder the indices of all targets, to which {@code position} refers
    */
-  public record Progress(Plan plan, List<UUID> scanOrder, Checkpoint position) {}
+  public record Progress(Plan plan, List<UUID> scanOrder, Checkpoint position) {
+    boolean hasDocumentLimit() {
+      return plan.spec().maxDocumentCount() != Long.MAX_VALUE;
+    }
+  }
+
+  ExportedTask withProgress(@Nullable Progress newProgress) {
+    return new ExportedTask(
+        id,
+        type,
+        expression,
+        indexUuids,
+        durationMillis,
+        completed,
+        keyText,
+        requestDigest,
+        retentionMillis,
+        totalCount,
+        cancelled,
+        result,
+        newProgress);
+  }
 
   /** Returns the tasks in {@code state} that cover {@code index} and answer retries. */
   static List<ExportedTask> listTasks(
@@ -78,6 +103,7 @@ public record ExportedTask(
         task.id(),
         task.type(),
         task.indexName(),
+        key.indexUuids(),
         task.endMillis() == null ? 0 : Math.max(0, task.endMillis() - task.startMillis()),
         task.isCompleted() && !state.awaitsRetry(),
         key.text(),
@@ -86,7 +112,7 @@ public record ExportedTask(
         state.totalCount(),
         replay == null ? state.cancelled() : replay.cancelled(),
         state.result().withFailures(failures),
-        scan == null || !scan.plan().isPinned() || !(isLatest || task.isCompleted())
+        scan == null || !scan.plan().isPinned() || !isLatest
             ? null
             : exportProgress(scan.plan(), replay == null ? scan.position() : replay.end(), index));
   }

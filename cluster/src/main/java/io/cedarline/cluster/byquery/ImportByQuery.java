@@ -152,8 +152,9 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
 
   private static @Nullable String findRefusal(ExportedTask latest, @Nullable Scan scan) {
     if (scan == null) {
-      return "the backup may lack changes of this task, and has no plan to finish it; check the"
-          + " documents, and use a new key";
+      return "the task ran during the backup, which may lack changes that its counts include, and"
+          + " cannot be finished; search for the documents that still need the change, and send a"
+          + " query for them with a new key";
     }
     int targetCount = Objects.requireNonNull(latest.progress()).scanOrder().size();
     return !latest.completed()
@@ -164,11 +165,18 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
         : null;
   }
 
-  /** Returns null if an entry lacks its progress. */
+  /** With {@code max_docs}, the task must not have advanced between its indices either. */
+  private static boolean canReplay(Entry entry, ExportedTask.Progress latest) {
+    ExportedTask.Progress progress = entry.task.progress();
+    return progress != null
+        && (!latest.hasDocumentLimit() || progress.position().equals(latest.position()));
+  }
+
+  /** Returns null unless every entry can be replayed. */
   private static @Nullable Scan createScan(
       ExportedTask latest, List<Entry> incomplete, ClusterState state) {
     ExportedTask.Progress progress = latest.progress();
-    if (progress == null || incomplete.stream().anyMatch(entry -> entry.task.progress() == null)) {
+    if (progress == null || !incomplete.stream().allMatch(entry -> canReplay(entry, progress))) {
       return null;
     }
     Checkpoint position = progress.position();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.cluster.backup.BackupService;
 import io.cedarline.cluster.backup.RestoreSpec;
+import io.cedarline.cluster.byquery.BackupEntry;
 import io.cedarline.cluster.byquery.ExportedTask;
 import io.cedarline.cluster.byquery.ImportByQuery;
 import io.cedarline.cluster.simulation.SimulatedCluster;
@@ -23,14 +24,20 @@ import io.cedarline.shard.backup.ExportPage;
 import io.cedarline.shard.mutation.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** After a restore, a key finishes its task within the bounds of the first request. */
+/**
+ * After a restore, a key finishes its task within the bounds of the first request, or changes
+ * nothing.
+ */
 class ByQueryRestoreTest {
   private static final int DOCUMENT_COUNT = 40;
   private static final int MAX_DOCUMENT_COUNT = 30;
@@ -48,6 +55,7 @@ class ByQueryRestoreTest {
   /** When the task runs, in relation to the backup. */
   enum Overlap {
     ENDS_BEFORE,
+    PAUSES,
     ENDS_DURING,
     SPANS,
     STARTS_DURING,
@@ -68,14 +76,12 @@ class ByQueryRestoreTest {
   /** The steps of the commands {@code backup} and {@code restore} for one index. */
   private final class Backup {
     private final IndexMetadata source;
-    private final List<String> completedIds;
     private final List<byte[]> pages = new ArrayList<>();
-    private final List<ExportedTask> tasks;
+    private final List<BackupEntry> entries;
 
     Backup(String name, Runnable afterPages) {
       source = cluster.getState().indices().get(name);
-      completedIds =
-          exportTasks().stream().filter(ExportedTask::completed).map(ExportedTask::id).toList();
+      List<ExportedTask> firstTasks = exportTasks();
       ExportCursor cursor = ExportCursor.startAt(new ShardId(source.uuid(), HashRange.ALL));
       while (cursor != null) {
         ExportPage page = cluster.await(fixture.getProcess().getBackups().exportPage(cursor));
@@ -83,7 +89,7 @@ class ByQueryRestoreTest {
         cursor = page.next();
       }
       afterPages.run();
-      tasks = exportTasks();
+      entries = BackupEntry.createEntries(firstTasks, exportTasks());
     }
 
     private List<ExportedTask> exportTasks() {
@@ -105,9 +111,12 @@ class ByQueryRestoreTest {
       return uuid;
     }
 
-    List<ImportByQuery.Entry> listEntries(UUID uuid) {
-      return tasks.stream()
-          .map(task -> new ImportByQuery.Entry(uuid, completedIds.contains(task.id()), task))
+    List<ImportByQuery.Entry> listEntries(UUID uuid, Backup... backups) {
+      Map<UUID, List<BackupEntry>> entriesByIndex =
+          Arrays.stream(backups)
+              .collect(Collectors.toMap(each -> each.source.uuid(), each -> each.entries));
+      return BackupEntry.completeEntries(source.uuid(), entriesByIndex).stream()
+          .map(entry -> new ImportByQuery.Entry(uuid, entry.contained(), entry.task()))
           .toList();
     }
   }
@@ -125,7 +134,7 @@ class ByQueryRestoreTest {
     List<ImportByQuery.Entry> entries = new ArrayList<>();
     for (Backup backup : backups) {
       uuids.add(backup.importPages(backup.source.name() + suffix));
-      entries.addAll(backup.listEntries(uuids.getLast()));
+      entries.addAll(backup.listEntries(uuids.getLast(), backups));
     }
     cluster.await(
         fixture.getProcess().getByQuery().importTasks(new ImportByQuery(entries), TIMEOUT));
@@ -145,7 +154,7 @@ class ByQueryRestoreTest {
   private Backup createBackup(Overlap overlap) {
     if (overlap == Overlap.ENDS_BEFORE) {
       runTask();
-    } else if (overlap == Overlap.ENDS_DURING || overlap == Overlap.SPANS) {
+    } else if (overlap != Overlap.STARTS_DURING && overlap != Overlap.INSIDE) {
       fixture.startTask(QUERY);
     }
     return new Backup(
@@ -153,7 +162,7 @@ class ByQueryRestoreTest {
         () -> {
           if (overlap == Overlap.SPANS || overlap == Overlap.STARTS_DURING) {
             advanceTask(fixture.startTask(QUERY), 3);
-          } else {
+          } else if (overlap != Overlap.PAUSES) {
             runTask();
           }
         });
@@ -167,8 +176,76 @@ class ByQueryRestoreTest {
     return IntStream.range(start, end).mapToObj(ByQueryFixture::formatId).toList();
   }
 
+  private List<String> listIdsOfAllIndices() {
+    String expression = fixture.expression;
+    List<String> ids = new ArrayList<>();
+    for (String name : cluster.getState().indices().keySet()) {
+      fixture.expression = name;
+      ids.addAll(fixture.listIds());
+    }
+    fixture.expression = expression;
+    return ids;
+  }
+
+  private void assertKeyChangesNothing() {
+    List<String> ids = listIdsOfAllIndices();
+
+    ByQueryState state = fixture.getState(fixture.startTask(QUERY));
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(state.plan()).isNull();
+    assertThat(state.result().failures())
+        .extracting(ByQueryState.Failure::status)
+        .containsExactly(409);
+    assertThat(listIdsOfAllIndices()).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"ENDS_DURING", "SPANS"})
+  void limitedTaskThatAdvancedDuringTheBackupIsRefused(Overlap overlap) {
+    replaceIndices(createBackup(overlap));
+
+    assertKeyChangesNothing();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STARTS_DURING", "INSIDE"})
+  void taskThatStartedDuringTheBackupIsRefused(Overlap overlap) {
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    replaceIndices(createBackup(overlap));
+
+    assertKeyChangesNothing();
+  }
+
+  @Test
+  void taskThatAdvancedBesideAnotherIsRefused() {
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    String taskId = fixture.startTask(QUERY);
+    fixture.key = "other";
+    fixture.startTask("{'ids':{'values':['d035','d036','d037','d038','d039']}}");
+    fixture.key = "key";
+    replaceIndices(new Backup(INDEX, () -> advanceTask(taskId, 3)));
+
+    assertKeyChangesNothing();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ENDS_BEFORE", "PAUSES", "ENDS_DURING", "SPANS"})
+  void unlimitedDeletionFinishesAndSparesLaterDocuments(Overlap overlap) {
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    replaceIndices(createBackup(overlap));
+    fixture.index.write("a-new", "new", "{'title':'sofa'}");
+    fixture.refreshIndex();
+
+    ByQueryState.Result result = runTask();
+
+    assertThat(fixture.listIds()).containsExactly("a-new");
+    assertThat(result.changedCount()).isEqualTo(DOCUMENT_COUNT);
+    assertThat(result.failures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ENDS_BEFORE", "PAUSES"})
   void deletionKeepsItsLimitAndSparesLaterDocuments(Overlap overlap) {
     replaceIndices(createBackup(overlap));
     fixture.index.write("a-new", "new", "{'title':'sofa'}");
@@ -185,22 +262,23 @@ class ByQueryRestoreTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"ENDS_BEFORE", "PAUSES", "ENDS_DURING", "SPANS"})
   void incrementAppliesOnceAlsoAfterASecondRestore(Overlap overlap) {
+    fixture.maxDocumentCount = Long.MAX_VALUE;
     fixture.operation = INCREMENT;
     replaceIndices(createBackup(overlap));
     replaceIndices(new Backup(INDEX, () -> fixture.startTask(QUERY)));
 
     ByQueryState.Result result = runTask();
 
-    assertThat(fixture.searchIds("{'term':{'likes':1}}"))
-        .isEqualTo(formatIds(0, MAX_DOCUMENT_COUNT));
-    assertThat(result.changedCount()).isEqualTo(MAX_DOCUMENT_COUNT);
+    assertThat(fixture.searchIds("{'term':{'likes':1}}")).isEqualTo(formatIds(0, DOCUMENT_COUNT));
+    assertThat(result.changedCount()).isEqualTo(DOCUMENT_COUNT);
     assertThat(result.conflictCount()).isZero();
   }
 
   @Test
   void restoredTaskWaitsForItsKey() {
+    fixture.maxDocumentCount = Long.MAX_VALUE;
     replaceIndices(createBackup(Overlap.SPANS));
 
     cluster.runFor(Duration.ofMinutes(1));
@@ -210,6 +288,8 @@ class ByQueryRestoreTest {
 
   @Test
   void cancelledTaskEndsWhereItWasCancelled() {
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    fixture.startTask(QUERY);
     Backup backup =
         new Backup(
             INDEX,
@@ -223,6 +303,7 @@ class ByQueryRestoreTest {
     String taskId = fixture.startTask(QUERY);
     fixture.finishTask(taskId);
 
+    assertKeyChangesNothing();
     assertThat(fixture.getState(taskId).cancelled()).isTrue();
     assertThat(fixture.listIds()).isEqualTo(formatIds(BATCH_SIZE, DOCUMENT_COUNT));
   }
@@ -236,8 +317,7 @@ class ByQueryRestoreTest {
     assertThat(fixture.startTask(QUERY)).isEqualTo(taskId);
   }
 
-  @Test
-  void taskOfTwoIndicesSharesItsLimit() {
+  private String createOtherIndex() {
     String other = INDEX + "-other";
     cluster.createIndex(other, "{\"settings\":{\"number_of_replicas\":0}}");
     for (int i = 0; i < DOCUMENT_COUNT; i++) {
@@ -247,11 +327,38 @@ class ByQueryRestoreTest {
               TestDocuments.createIndexItem(other, formatId(i), "{\"title\":\"sofa\"}", null)));
     }
     fixture.expression = INDEX + "*";
-    fixture.maxDocumentCount = DOCUMENT_COUNT + MAX_DOCUMENT_COUNT;
+    return other;
+  }
+
+  @Test
+  void taskThatStartedBetweenItsIndicesIsRefusedInBoth() {
+    String other = createOtherIndex();
+    Backup first = new Backup(INDEX, () -> {});
+    runTask();
+    replaceIndices(first, new Backup(other, () -> {}));
+
+    assertKeyChangesNothing();
+  }
+
+  @Test
+  void unlimitedTaskOfTwoIndicesFinishes() {
+    String other = createOtherIndex();
+    fixture.maxDocumentCount = Long.MAX_VALUE;
     String taskId = fixture.startTask(QUERY);
     replaceIndices(
         new Backup(INDEX, () -> advanceTask(taskId, 2)),
         new Backup(other, () -> advanceTask(taskId, 12)));
+
+    assertThat(runTask().changedCount()).isEqualTo(2 * DOCUMENT_COUNT);
+    assertThat(listIdsOfAllIndices()).isEmpty();
+  }
+
+  @Test
+  void taskOfTwoIndicesSharesItsLimit() {
+    String other = createOtherIndex();
+    fixture.maxDocumentCount = DOCUMENT_COUNT + MAX_DOCUMENT_COUNT;
+    fixture.startTask(QUERY);
+    replaceIndices(new Backup(INDEX, () -> {}), new Backup(other, () -> {}));
 
     assertThat(runTask().changedCount()).isEqualTo(DOCUMENT_COUNT + MAX_DOCUMENT_COUNT);
 

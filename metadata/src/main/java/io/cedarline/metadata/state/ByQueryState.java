@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param totalCount the matches at the start, but at most {@code max_docs}
  * @param documentsPerSecond negative without a throttle
  * @param plan null once the task has completed
- * @param scan null unless a keyed task has completed at feature level 4, and is among the latest
+ * @param scan null unless the task is restored, and awaits a retry with its key
  */
 public record ByQueryState(
     @Nullable RequestKey requestKey,
@@ -163,7 +163,7 @@ public record ByQueryState(
       Checkpoint end, boolean cancelled, List<Failure> failures, boolean replaying) {}
 
   /**
-   * What a completed task has covered. A backup that the task overlapped needs it.
+   * What a task had covered at the end of a backup that it overlapped.
    *
    * @param awaitsRetry whether the task is restored from such a backup, and has not run since
    */
@@ -304,7 +304,7 @@ public record ByQueryState(
     return scan != null && scan.awaitsRetry;
   }
 
-  public ByQueryState withoutPlan(@Nullable Scan finalScan) {
+  public ByQueryState withoutPlan() {
     return new ByQueryState(
         requestKey,
         totalCount,
@@ -313,6 +313,6 @@ public record ByQueryState(
         result,
         null,
         Checkpoint.INITIAL,
-        finalScan);
+        null);
   }
 }
