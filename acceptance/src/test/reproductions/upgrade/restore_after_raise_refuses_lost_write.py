@@ -2,7 +2,7 @@
 keys, so that the writes that its backup lacks can be retried. It does not if the index was deleted
 at level 3 and is restored at level 4.
 
---control raises the level before the deletion. RELEASE=0.4.0 omits the upgrade.
+--control raises the level before the deletion.
 """
 
 import os
