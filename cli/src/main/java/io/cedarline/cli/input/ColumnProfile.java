@@ -3,8 +3,10 @@ package io.cedarline.cli.input;
 import io.cedarline.cli.input.SpellingTally.Example;
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -74,6 +76,10 @@ final class ColumnProfile {
   private final DateProfile dates;
   private final @Nullable NumberStyle declaredNumberStyle;
   private final SpellingTally booleans = new SpellingTally(List.of(BooleanStyle.TRUE_FALSE));
+
+  /** For each style, the first ambiguous number that has its group separator. */
+  private final Map<NumberStyle, Example> ambiguousGroupings = new EnumMap<>(NumberStyle.class);
+
   private long valueCount;
   private long unitCount;
   private long datePrefixCount;
@@ -172,6 +178,11 @@ final class ColumnProfile {
       hasUnitWithDecimalComma |= DECIMAL_COMMA.matcher(text).find();
     }
     if (numbers.addValue(value)) {
+      for (NumberStyle style : NumberStyle.values()) {
+        if (value.equals(numbers.getLastAmbiguous()) && style.hasGroupSeparator(text)) {
+          ambiguousGroupings.putIfAbsent(style, value);
+        }
+      }
       hasCode |= hasLeadingZero(text) || CODE.matcher(text).matches();
       hasComma |= text.contains(",");
       hasCommaOutsideList |= text.contains(",") && !INTEGER_PAIR.matcher(text).matches();
@@ -253,14 +264,12 @@ final class ColumnProfile {
 
   /** Returns whether only an option says that a value such as 13.405 has no decimal point. */
   boolean hasUnprovenThousandsPoint() {
-    return declaredNumberStyle == null
-        && hasAmbiguousGrouping(NumberStyle.COMMA)
-        && !numbers.hasProvenSpelling();
+    return hasAmbiguousThousandsPoint() && !numbers.hasProvenSpelling();
   }
 
-  private boolean hasAmbiguousGrouping(NumberStyle style) {
-    Example value = numbers.getFirstAmbiguous();
-    return value != null && style.hasGroupSeparator(value.text());
+  /** Returns whether the column has a value such as 13.405, and no option of its own. */
+  boolean hasAmbiguousThousandsPoint() {
+    return declaredNumberStyle == null && ambiguousGroupings.containsKey(NumberStyle.COMMA);
   }
 
   /** Returns whether a number has a spelling that only a decimal point explains. */
@@ -348,12 +357,11 @@ final class ColumnProfile {
   ValueParser selectNumberSpelling(@Nullable NumberStyle fileStyle, boolean defaultsToPoint) {
     if (fileStyle == null || declaredNumberStyle != null) {
       Spelling spelling = findInferredNumberStyle(defaultsToPoint);
-      if (spelling instanceof NumberStyle style
-          && hasAmbiguousGrouping(style)
-          && numbers.hasRareProofs()
-          && !provesGrouping) {
+      Example groupedValue =
+          spelling instanceof NumberStyle style ? ambiguousGroupings.get(style) : null;
+      if (groupedValue != null && numbers.hasRareProofs() && !provesGrouping) {
         // One mistyped 12,5 must not turn each 1.234 into 1234.
-        throw numbers.createAmbiguityError(name);
+        throw numbers.createAmbiguityError(name, groupedValue);
       }
       return spelling == null ? numbers.selectParser(name) : spelling;
     }

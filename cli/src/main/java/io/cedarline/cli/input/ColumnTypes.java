@@ -9,12 +9,24 @@ import org.jspecify.annotations.Nullable;
  * The types that decide the bytes of a file's rows, by the name of their column or field.
  *
  * @param emptyColumns those of {@code fields} that add nothing to any row
+ * @param formerlyEmptyColumns those that added nothing in release 0.4.0, which omitted null markers
+ *     from more types
  */
-public record ColumnTypes(Map<String, Field> fields, Set<String> emptyColumns) {
+public record ColumnTypes(
+    Map<String, Field> fields, Set<String> emptyColumns, Set<String> formerlyEmptyColumns) {
   /** Returns {@code fields} without {@code emptyColumns}. */
   public Map<String, Field> selectUsedFields() {
+    return selectFieldsExcept(emptyColumns);
+  }
+
+  /** Returns {@code fields} without {@code formerlyEmptyColumns}. */
+  public Map<String, Field> selectFormerlyUsedFields() {
+    return selectFieldsExcept(formerlyEmptyColumns);
+  }
+
+  private Map<String, Field> selectFieldsExcept(Set<String> columnNames) {
     Map<String, Field> usedFields = new HashMap<>(fields);
-    usedFields.keySet().removeAll(emptyColumns);
+    usedFields.keySet().removeAll(columnNames);
     return usedFields;
   }
 

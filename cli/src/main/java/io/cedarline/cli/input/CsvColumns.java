@@ -26,6 +26,10 @@ final class CsvColumns {
       "have values like \"4.00638E+12\", which can be numbers of the type [double], or codes that a"
           + " spreadsheet has rounded and that the type [long] rejects";
 
+  /** The only types for which release 0.4.0 kept null markers. */
+  private static final Set<String> FORMER_TEXT_TYPES =
+      Set.of("text", "keyword", "binary", "object");
+
   private final InputOptions options;
   private final Cells header;
   private final int idColumn;
@@ -100,15 +104,27 @@ final class CsvColumns {
   ColumnTypes findColumnTypes(FieldMappings mappings) {
     Map<String, ColumnTypes.Field> fields = new LinkedHashMap<>();
     Set<String> emptyColumns = new HashSet<>();
+    Set<String> formerlyEmptyColumns = new HashSet<>();
     findFields(mappings, _ -> {})
         .forEach(
             (i, field) -> {
-              fields.put(header.values().get(i), field);
+              String name = header.values().get(i);
+              // Stored digests hash the mapped type, and not the type whose conversion it shares.
+              String type =
+                  Objects.requireNonNullElse(mappings.findType(field.name()), field.type());
+              fields.put(
+                  name,
+                  new ColumnTypes.Field(field.name(), type, field.geoPoint(), field.format()));
               if (profiles.get(i).isEmptyAs(field.type())) {
-                emptyColumns.add(header.values().get(i));
+                emptyColumns.add(name);
+              }
+              if (profiles
+                  .get(i)
+                  .isEmptyAs(FORMER_TEXT_TYPES.contains(type) ? type : Column.NULL_TYPE)) {
+                formerlyEmptyColumns.add(name);
               }
             });
-    return new ColumnTypes(fields, emptyColumns);
+    return new ColumnTypes(fields, emptyColumns, formerlyEmptyColumns);
   }
 
   /** See {@link RowSource#resolveFields}. */
@@ -215,19 +231,29 @@ final class CsvColumns {
                         profile.hasComma()
                             || profile.findInferredNumberStyle(true) == NumberStyle.COMMA);
     List<String> arguments = new ArrayList<>();
-    findFields(mappings, _ -> {})
-        .forEach(
-            (i, field) -> {
-              Spelling spelling = null;
-              if (Column.isNumeric(field.type()) && fileStyle == null && !hasOnlyPoints) {
-                spelling = profiles.get(i).findSubsetNumberStyle(defaultsToPoint);
-              } else if (field.type().equals("date") && field.format() == null) {
-                spelling = profiles.get(i).getDates().findInferredSpelling();
-              }
-              if (spelling != null) {
-                arguments.add(spelling.describeOption(header.values().get(i)));
-              }
-            });
+    Map<Integer, ColumnTypes.Field> fields = findFields(mappings, _ -> {});
+    // A subset may lack the values by which these columns pass checkFileStyle.
+    List<Integer> groupedColumns =
+        fields.keySet().stream()
+            .filter(i -> Column.isNumeric(Objects.requireNonNull(fields.get(i)).type()))
+            .filter(i -> profiles.get(i).hasAmbiguousThousandsPoint())
+            .toList();
+    fields.forEach(
+        (i, field) -> {
+          Spelling spelling = null;
+          if (fileStyle == NumberStyle.COMMA
+              && groupedColumns.size() > 1
+              && groupedColumns.contains(i)) {
+            spelling = fileStyle;
+          } else if (Column.isNumeric(field.type()) && fileStyle == null && !hasOnlyPoints) {
+            spelling = profiles.get(i).findSubsetNumberStyle(defaultsToPoint);
+          } else if (field.type().equals("date") && field.format() == null) {
+            spelling = profiles.get(i).getDates().findInferredSpelling();
+          }
+          if (spelling != null) {
+            arguments.add(spelling.describeOption(header.values().get(i)));
+          }
+        });
     return arguments;
   }
 

@@ -169,6 +169,6 @@ final class JsonProfile {
             types.put(path, new ColumnTypes.Field(path, type, null, null));
           }
         });
-    return new ColumnTypes(types, Set.of());
+    return new ColumnTypes(types, Set.of(), Set.of());
   }
 }

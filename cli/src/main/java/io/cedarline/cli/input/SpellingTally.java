@@ -25,6 +25,7 @@ final class SpellingTally {
   private long ambiguousCount;
   private @Nullable Example firstMisfit;
   private @Nullable Example firstAmbiguous;
+  private @Nullable Example lastAmbiguous;
 
   SpellingTally(List<? extends Spelling> spellings) {
     this.spellings = spellings;
@@ -43,6 +44,7 @@ final class SpellingTally {
       proofCount++;
     } else if (readings.values().stream().distinct().count() > 1) {
       firstAmbiguous = Objects.requireNonNullElse(firstAmbiguous, value);
+      lastAmbiguous = value;
       ambiguousCount++;
     }
     return true;
@@ -75,6 +77,10 @@ final class SpellingTally {
   /** Returns the first value that two spellings read differently. */
   @Nullable Example getFirstAmbiguous() {
     return firstAmbiguous;
+  }
+
+  @Nullable Example getLastAmbiguous() {
+    return lastAmbiguous;
   }
 
   boolean isProven(Spelling spelling) {
@@ -118,12 +124,10 @@ final class SpellingTally {
     if (spelling != null) {
       return spelling;
     }
-    throw createAmbiguityError(columnName);
+    throw createAmbiguityError(columnName, firstAmbiguous);
   }
 
-  /** Some value must be ambiguous. */
-  IllegalArgumentException createAmbiguityError(String columnName) {
-    Example value = Objects.requireNonNull(firstAmbiguous);
+  IllegalArgumentException createAmbiguityError(String columnName, Example value) {
     return Messages.createFileError(
         value.line(),
         "column [%s] has the ambiguous value %s; pass %s"

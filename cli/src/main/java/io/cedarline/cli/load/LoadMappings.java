@@ -56,9 +56,11 @@ final class LoadMappings {
     return computeDigest(types.selectUsedFields());
   }
 
-  /** Also accepts a digest of release 0.3.0, which covers the empty columns too. */
+  /** Also accepts a digest of release 0.3.0, which covers the empty columns too, or of 0.4.0. */
   boolean matchesDigest(String digest) {
-    return digest.equals(getDigest()) || digest.equals(computeDigest(types.fields()));
+    return digest.equals(getDigest())
+        || digest.equals(computeDigest(types.fields()))
+        || digest.equals(computeDigest(types.selectFormerlyUsedFields()));
   }
 
   /** Returns the digest of the {@code columnTypes} in a checkpoint of release 0.3.0. */

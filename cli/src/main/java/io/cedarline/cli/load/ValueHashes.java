@@ -14,7 +14,8 @@ import org.apache.commons.codec.digest.MurmurHash3;
 
 /**
  * A hash of 128 bits of a document's values, as the types of their fields compare them. {@code
- * "12.50"} equals {@code 12.5} in a numeric field, but not in a keyword. One thread owns it.
+ * "12.50"} equals {@code 12.5} in a numeric field, but not in a keyword. An empty string equals no
+ * value, because CSV has one spelling for both. One thread owns it.
  */
 final class ValueHashes {
   private static final Set<String> TEXT_TYPES = Set.of("text", "keyword");
@@ -54,7 +55,7 @@ final class ValueHashes {
       for (int i = 0; i < value.size(); i++) {
         addValue(path, location + "[" + i, value.get(i));
       }
-    } else if (!value.isNull()) {
+    } else if (!value.isNull() && !value.asText().isEmpty()) {
       String type = Objects.requireNonNullElse(mappings.findType(path), "");
       hasRetypedValue |= TEXT_TYPES.contains(type) && !value.isTextual();
       long[] hash =

@@ -158,6 +158,30 @@ a~4471e2~4472               | {'a':'4471e2'}
     assertThat(readContent(content + "12.5;x")).startsWith("index {} {'a':1.234,'b':'x'}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"2,500;x~ROWS", "ROWS2,500;x~"})
+  void aRareDecimalCommaIsRefusedInAnyRowOrder(String template) {
+    String content = "a;b~12,5;x~" + template.replace("ROWS", "1.101;x~".repeat(10));
+    assertThatThrownBy(() -> readContent(content))
+        .hasMessageContainingAll("ambiguous", "1.101", "'a=point'");
+  }
+
+  @Test
+  void theOptionsForASubsetNameEachColumnWithThousandsPoints() throws IOException {
+    String subset = "price;km;doors~12.500;45.000;4";
+    String option = "--decimal-separator=comma";
+    assertThat(
+            scanFile(writeContent(subset + "~9.999,50;1.045.000;2"), option)
+                .describeSubsetOptions(new FieldMappings(parseJson(mappings))))
+        .isEqualTo(
+            "the same options plus --decimal-separator 'price=comma' --decimal-separator"
+                + " 'km=comma'");
+    assertThat(
+            readContent(
+                subset, option, "--decimal-separator=price=comma", "--decimal-separator=km=comma"))
+        .containsExactly("index {} {'price':12500,'km':45000,'doors':4}");
+  }
+
   @Test
   void readsSingaporeTime() throws IOException {
     assertThat(readContent("a~2024-01-31 10:00 SGT", "--date-format=yyyy-MM-dd HH:mm z"))

@@ -25,6 +25,8 @@ keyword | "02134"                     | "2134"                      | false
 keyword | "12.50"                     | "12.5"                      | false
 keyword | "TRUE"                      | "true"                      | false
 keyword | "NA"                        | null                        | false
+keyword | ""                          | null                        | true
+text    | ""                          | null                        | true
 keyword | "2130"                      | 2130                        | true
 double  | "12.50"                     | 12.5                        | true
 boolean | "TRUE"                      | true                        | true

@@ -1,0 +1,55 @@
+package io.cedarline.cli.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.cli.input.FieldMappings;
+import io.cedarline.cli.input.InputOptions;
+import io.cedarline.common.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** The digests that release 0.4.0 has stored in records and checkpoints still match. */
+class LoadMappingsTest {
+  @TempDir Path directory;
+
+  private LoadMappings createMappings(String type, String content) throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), content);
+    InputOptions input = new InputOptions();
+    new CommandLine(input).parseArgs(file.toString(), "--index", "items");
+    String mappingsJson =
+        "{'properties':{'a':{'type':'%s'},'b':{'type':'%<s'}}}".formatted(type).replace('\'', '"');
+    FieldMappings mappings = new FieldMappings(Json.MAPPER.readTree(mappingsJson));
+    return new LoadMappings(
+        null,
+        new TargetIndex.Description("items", null, new UUID(0, 1), mappings),
+        input.scanFile(() -> {}),
+        _ -> {});
+  }
+
+  private static String computeDigestOfFirstColumn(String type) throws IOException {
+    return LoadMappings.computeDigest(
+        Json.MAPPER.readTree(
+            "{'fields':{'a':{'name':'a','type':'%s'}}}".formatted(type).replace('\'', '"')));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "search_as_you_type", "completion", "rank_feature"})
+  void theDigestHasTheMappedType(String type) throws IOException {
+    LoadMappings mappings = createMappings(type, "a,b\n5,\n");
+    assertThat(mappings.getDigest()).isEqualTo(computeDigestOfFirstColumn(type));
+    assertThat(mappings.matchesDigest(computeDigestOfFirstColumn("keyword"))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"search_as_you_type", "completion", "rank_feature"})
+  void acceptsADigestWithoutAColumnOfNullMarkers(String type) throws IOException {
+    assertThat(createMappings(type, "a,b\n5,n/a\n").matchesDigest(computeDigestOfFirstColumn(type)))
+        .isTrue();
+  }
+}
