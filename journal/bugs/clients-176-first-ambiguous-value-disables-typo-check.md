@@ -4,5 +4,5 @@ Found by a model tester of the fixes since 0.4.0, on real processes.
 
 - **Symptom.** `2,500` and `12,5` precede 39 values like `1.101`, which are stored as 1101. With `2,500` last, the load stops.
 - **Cause**, read in the code. `ColumnProfile.hasAmbiguousGrouping` examines only the first ambiguous value.
-- **Fix.** None was tried.
-- **Test.** `load/first_ambiguous_value_disables_typo_check.py` is expected to fail.
+- **Fix.** `ColumnProfile` records the first ambiguous value for each group separator, and the error names that value. Files that loaded only because of their row order now need an option.
+- **Test.** `ExactValuesTest.aRareDecimalCommaIsRefusedInAnyRowOrder` failed without the fix. The reproduction is `load/first_ambiguous_value_disables_typo_check.py`.
