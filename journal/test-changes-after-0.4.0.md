@@ -51,3 +51,5 @@
 | `ByQueryRestoreTest` | A task that started during the backup, advanced during it under `max_docs`, or was cancelled during it must get a 409 and change nothing. The other overlaps must finish: deletions and increments without `max_docs`, and deletions of one or two indices with it if they did not advance. | Finishing the former was unsound (core-82). It is weaker in that they no longer finish, and increments no longer have `max_docs`. It adds two concurrent tasks, and a task between two indices. |
 | `second_replay_reports_changes_that_it_omits.py`, `replay_omits_index_that_was_copied_earlier.py`, `repeat_starts_new_task_in_index_that_was_copied_earlier.py` | Accept the 409 of a task that ran during the backup, which was a failed set-up. | A refusal must change no document (in the third, no later one), and a 200 is checked as before. |
 | `ClusterSimulationTest`, seeds 811 and 1117 | Run as expected failures, instead of within the default range. | They show the open bugs core-90 and search-42. The range and its checks are unchanged. |
+| The backup's `MockCluster` | Gives its index a well-formed UUID, as a node does. | The assertions are the same. |
+| `FieldValuesTest`, a template's `long` | Sets `analysis_version` 2. | Version 1 now marks an upgraded index, whose integers refuse fractions. The expected values are unchanged. |

@@ -56,7 +56,7 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
           case "/_alias", "/*/_alias" -> aliasesJson;
           case "/_cluster/feature_level" -> "{'level': %d}".formatted(level.get());
           case "/items/_backup" ->
-              "{'name': 'items', 'uuid': 'source', 'cursors': ['first'], 'mapping_history': [], 'feature_level': %d}"
+              "{'name': 'items', 'uuid': '00000000-0000-0000-0000-000000000001', 'cursors': ['first'], 'mapping_history': [], 'feature_level': %d}"
                   .formatted(level.getAndSet(levelAfterFirstDescription));
           // An empty page consists of the checksum 0.
           case "/_backup/first" -> "{'page': 'AAAAAA=='}";

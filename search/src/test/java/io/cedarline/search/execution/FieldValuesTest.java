@@ -170,7 +170,7 @@ class FieldValuesTest {
           """)
   void newFieldAcceptsValuesThatFitOrThatATemplateCoerces(String mappings, String values) {
     assertThat(
-            TestSchemas.createSchema(mappings)
+            TestSchemas.createSchema("{'analysis_version':2}", mappings)
                 .validate(TestSchemas.parseJson("{'a':" + values + "}")))
         .isPresent();
   }
