@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.acceptance.fixture.CommandProcess;
+import io.cedarline.acceptance.fixture.FaultProxy;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.common.json.Json;
 import io.cedarline.tools.run.RunState;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,12 +24,17 @@ class BenchIT {
 
   private static CommandProcess.Result runBench(Path directory, String... options)
       throws Exception {
+    return runBenchAt(cluster.getNode(0).getUrl().toString(), directory, options);
+  }
+
+  private static CommandProcess.Result runBenchAt(String url, Path directory, String... options)
+      throws Exception {
     List<String> arguments =
         new ArrayList<>(List.of("bench", "--listings=3000", "--warmup=1s", "--duration=1s"));
     arguments.addAll(
         List.of("--edit-rate=200", "--bulk-size=5", "--concurrency=1", "--checked-searches=100"));
     arguments.add("--json=" + directory.resolve("report.json"));
-    arguments.add("--url=" + cluster.getNode(0).getUrl());
+    arguments.add("--url=" + url);
     arguments.add("--queue-url=" + cluster.getQueue().getUrl());
     arguments.addAll(List.of(options));
     return CommandProcess.runToExit(directory, arguments);
@@ -85,6 +92,38 @@ class BenchIT {
     assertThat(report.at("/reconciliation/checked_search_count").asInt()).isEqualTo(100);
     assertThat(report.at("/reconciliation/checked_live_search_count").asInt() > 0)
         .isEqualTo(!scenario.equals("hot"));
+  }
+
+  @Test
+  void fetchesAnswersAgainIfAnEpochBeginsBetweenThem(@TempDir Path directory) throws Exception {
+    AtomicBoolean epochHasBegun = new AtomicBoolean();
+    try (FaultProxy proxy =
+        new FaultProxy(
+            cluster,
+            "/_count",
+            50,
+            exchange -> {
+              if (!epochHasBegun.getAndSet(true)) {
+                String path =
+                    exchange
+                        .getRequestURI()
+                        .getPath()
+                        .replace("_count", "_term_statistics/_refresh");
+                cluster.getClient().send("POST", path, null).checkSuccess();
+              }
+              FaultProxy.forwardExchange(cluster, exchange);
+            })) {
+      CommandProcess.Result result =
+          runBenchAt(
+              proxy.getUrl(),
+              directory,
+              "steady",
+              "--search-rate=1",
+              "--index-setting=search.statistics.min_documents=0");
+
+      assertThat(epochHasBegun).as(result.output()).isTrue();
+      assertThat(result.output()).contains("MATCH: no wrong answer");
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpHandlers;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.CommandProcess.Result;
+import io.cedarline.acceptance.fixture.FaultProxy;
 import io.cedarline.acceptance.fixture.FeedReader;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.IdempotencyKeys;

@@ -4,6 +4,7 @@ import static io.cedarline.acceptance.load.LoadFixture.assertExit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.acceptance.fixture.CommandProcess.Result;
+import io.cedarline.acceptance.fixture.FaultProxy;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.client.http.ApiResponse;
 import java.io.IOException;

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one index through set-up, phases of traffic and reconciliation. One thread owns it. */
 public final class WorkloadRun implements AutoCloseable {
+  private static final int MAX_EPOCH_ATTEMPTS = 5;
 
   /** What happens while the traffic of a phase runs. The phase ends when it returns. */
   public interface Activity {
@@ -325,6 +326,23 @@ public final class WorkloadRun implements AutoCloseable {
     for (Feed feed : feeds) {
       feed.awaitEnd();
     }
+    // The last edits can make an epoch due, which then begins while the answers are fetched.
+    for (int attempt = 0; attempt < MAX_EPOCH_ATTEMPTS; attempt++) {
+      String epochId = index.fetchEpochId();
+      Supplier<Reconciliation> reconciliation = fetchReconciliationInputs(epochId);
+      if (Objects.equals(epochId, index.fetchEpochId())) {
+        return reconciliation;
+      }
+    }
+    throw new IOException(
+        ("an epoch of term statistics began during each of %d attempts to fetch the answers; "
+                + "raise [index.search.statistics.interval] or lower [--checked-searches]")
+            .formatted(MAX_EPOCH_ATTEMPTS));
+  }
+
+  /** The result is valid only if {@code epochId} is still the index's epoch on return. */
+  private Supplier<Reconciliation> fetchReconciliationInputs(@Nullable String epochId)
+      throws IOException {
     // An expiry that was under way can still commit, and then the answers are fetched again.
     Set<String> expiredIds;
     List<SearchAnswer> answers;
@@ -339,7 +357,6 @@ public final class WorkloadRun implements AutoCloseable {
     ProfileGenerator generator = workload.profile().getGenerator();
     ShardLayout layout =
         target.engine().createLayout(shardCount, shardCount != settings.shardCount());
-    String epochId = index.fetchEpochId();
     if (epochId != null) {
       layout = layout.withEpoch(index::fetchTermStatistics);
     }
