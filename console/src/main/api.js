@@ -23,9 +23,17 @@ export class ApiError extends Error {
  * @param {string} secret
  */
 export function setCredentials(user, secret) {
-  const bytes = new TextEncoder().encode(`${user}:${secret}`);
-  authorization =
-    user === '' ? `ApiKey ${secret.trim()}` : `Basic ${btoa(String.fromCodePoint(...bytes))}`;
+  if (user !== '') {
+    const bytes = new TextEncoder().encode(`${user}:${secret}`);
+    authorization = `Basic ${btoa(String.fromCodePoint(...bytes))}`;
+    return;
+  }
+  const codePoint = /[^ -~]/u.exec(secret.trim())?.[0].codePointAt(0);
+  if (codePoint !== undefined) {
+    const digits = codePoint.toString(16).toUpperCase().padStart(4, '0');
+    throw new Error(`The API key has the character U+${digits}, which is not printable ASCII.`);
+  }
+  authorization = `ApiKey ${secret.trim()}`;
 }
 
 /**
@@ -54,23 +62,7 @@ export async function fetchText(path, json) {
   return text;
 }
 
-/**
- * @param {string} path
- * @param {string} [json] makes the request a POST
- */
-export async function fetchJson(path, json) {
-  return JSON.parse(await fetchText(path, json), keepLargeInteger);
-}
-
-/**
- * Returns the digits of an integer that a JavaScript number would round.
- *
- * @param {string} _key
- * @param {unknown} value
- * @param {{source?: string}} [context]
- */
-function keepLargeInteger(_key, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value)
-    ? (context?.source ?? value)
-    : value;
+/** @param {string} path */
+export async function fetchJson(path) {
+  return JSON.parse(await fetchText(path));
 }

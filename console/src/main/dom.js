@@ -63,18 +63,27 @@ function createCell(content) {
   return cell;
 }
 
+/** @type {Map<string, symbol>} */
+const latestUpdatesByPanelId = new Map();
+
 /**
- * Runs `update`, and shows its failure in the panels that it fills until an update succeeds.
+ * Runs `update`, and shows its failure in the panels that it fills until an update succeeds. Only
+ * the outcome of the panel's latest update is shown.
  *
  * @param {string} panelId
  * @param {() => Promise<void>} update
  */
 export async function updatePanel(panelId, update) {
+  const updateId = Symbol();
+  latestUpdatesByPanelId.set(panelId, updateId);
   let message = '';
   try {
     await update();
   } catch (error) {
     message = error instanceof Error ? error.message : String(error);
+  }
+  if (latestUpdatesByPanelId.get(panelId) !== updateId) {
+    return;
   }
   for (const panel of document.querySelectorAll(`#${panelId}, [data-updated-with="${panelId}"]`)) {
     panel.querySelector('.error')?.replaceChildren(message);

@@ -22,7 +22,8 @@ const OPERATION_TONES = /** @type {const} */ ({
 
 export async function updateEvents() {
   const index = getControl('feed-index').value;
-  if (index === '' || getControl('feed-paused').checked) {
+  if (index === '') {
+    getElement('events').replaceChildren(createElement('p', 'muted', 'The cluster has no index.'));
     return;
   }
   /** @type {{events: FeedEvent[], unavailable_shards: number}} */
@@ -31,8 +32,9 @@ export async function updateEvents() {
     return;
   }
   const headings = ['Time', 'Operation', 'Origin', 'Document', 'After'];
+  const emptyText = sample.unavailable_shards > 0 ? 'No events were read.' : 'No retained events.';
   getElement('events').replaceChildren(
-    createTable(headings, sample.events.map(createRow), 'No retained events.'),
+    createTable(headings, sample.events.map(createRow), emptyText),
   );
   if (sample.unavailable_shards > 0) {
     throw new Error(`Shards that did not answer: ${sample.unavailable_shards}.`);

@@ -5,23 +5,24 @@ import { updateConsumers } from './consumers.js';
 import { getControl, getElement, updatePanel } from './dom.js';
 import { updateEvents } from './events.js';
 import { updateRequests } from './requests.js';
-import { changePage, runSearch } from './search.js';
+import { changePage, repeatSearch, runSearch } from './search.js';
 import { updateShards } from './shards.js';
 import { updateTasks } from './tasks.js';
 
 const POLL_INTERVAL_MILLIS = 2000;
 
 /**
- * A panel has one request in flight, and none while the page is hidden.
+ * A panel has one request in flight, and none while the page is hidden or the panel is paused.
  *
  * @param {string} panelId
  * @param {() => Promise<void>} update
+ * @param {() => boolean} isPaused
  */
-async function pollPanel(panelId, update) {
-  if (!document.hidden) {
+async function pollPanel(panelId, update, isPaused = () => false) {
+  if (!document.hidden && !isPaused()) {
     await updatePanel(panelId, update);
   }
-  setTimeout(() => pollPanel(panelId, update), POLL_INTERVAL_MILLIS);
+  setTimeout(() => pollPanel(panelId, update, isPaused), POLL_INTERVAL_MILLIS);
 }
 
 /** @param {boolean} hasCredentials */
@@ -36,12 +37,13 @@ async function openDashboard(hasCredentials) {
     : '';
   getElement('sign-out').hidden = !hasCredentials;
   getElement('sign-in').hidden = true;
+  getElement('connection').hidden = true;
   getElement('dashboard').hidden = false;
   pollPanel('tasks', updateTasks);
   pollPanel('consumers', updateConsumers);
   pollPanel('search-latency', updateRequests);
   await pollPanel('shards', updateShards);
-  pollPanel('feed', updateEvents);
+  pollPanel('feed', updateEvents, () => getControl('feed-paused').checked);
 }
 
 /**
@@ -72,11 +74,25 @@ getElement('feed-index').addEventListener('change', () => {
   updatePanel('feed', updateEvents);
 });
 
-updatePanel('sign-in', () =>
-  openDashboard(false).catch((error) => {
-    getElement('sign-in').hidden = false;
-    if (!(error instanceof ApiError && error.status === 401)) {
-      throw error;
-    }
-  }),
-);
+getElement('health').addEventListener('change', () => {
+  if (document.querySelector('main:not(.disconnected) #search.stale')) {
+    updatePanel('search', repeatSearch);
+  }
+});
+
+/** Repeats the first request until the node either accepts it or asks for credentials. */
+function connectToNode() {
+  return updatePanel('connection', () =>
+    openDashboard(false).catch((error) => {
+      const needsCredentials = error instanceof ApiError && error.status === 401;
+      getElement('sign-in').hidden = !needsCredentials;
+      getElement('connection').hidden = needsCredentials;
+      if (!needsCredentials) {
+        setTimeout(connectToNode, POLL_INTERVAL_MILLIS);
+        throw error;
+      }
+    }),
+  );
+}
+
+connectToNode();

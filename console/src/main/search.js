@@ -1,6 +1,6 @@
 // The search box.
 
-import { fetchJson } from './api.js';
+import { fetchText } from './api.js';
 import { createElement, formatCount, getControl, getElement } from './dom.js';
 
 const PAGE_SIZE = 10;
@@ -28,7 +28,14 @@ export function changePage(direction) {
   return showPage({ ...currentPage, offset: currentPage.offset + direction * PAGE_SIZE });
 }
 
-/** @param {typeof currentPage} page */
+export function repeatSearch() {
+  return currentPage.index === '' ? runSearch() : showPage(currentPage);
+}
+
+/**
+ * @param {typeof currentPage} page
+ * @returns {Promise<void>}
+ */
 async function showPage(page) {
   const { index, query, offset } = page;
   const searchNumber = ++searchCount;
@@ -41,15 +48,40 @@ async function showPage(page) {
     throw new Error('The cluster has no index.');
   }
   const body = `{"from":${offset},"size":${PAGE_SIZE},"query":${query}}`;
-  /** @type {SearchResponse} */
-  const { took, hits } = await fetchJson(`/${encodeURIComponent(index)}/_search`, body);
-  if (searchNumber === searchCount) {
-    const total = formatCount(hits.total.value) + (hits.total.relation === 'gte' ? '+' : '');
-    getElement('hit-count').textContent =
-      `${total} found in ${took} ms, page ${1 + offset / PAGE_SIZE}`;
-    getElement('next-page').hidden = offset + PAGE_SIZE >= hits.total.value;
-    getElement('hits').replaceChildren(...hits.hits.map(createHit));
+  const text = await fetchText(`/${encodeURIComponent(index)}/_search`, body);
+  if (searchNumber !== searchCount) {
+    return;
   }
+  /** @type {SearchResponse} */
+  const { took, hits } = JSON.parse(text);
+  const lastOffset = Math.max(0, Math.ceil(hits.total.value / PAGE_SIZE) - 1) * PAGE_SIZE;
+  if (hits.hits.length === 0 && offset > lastOffset) {
+    return showPage({ ...page, offset: lastOffset });
+  }
+  const total = formatCount(hits.total.value) + (hits.total.relation === 'gte' ? '+' : '');
+  getElement('hit-count').textContent =
+    `${total} found in ${took} ms, page ${1 + offset / PAGE_SIZE}`;
+  getElement('next-page').hidden = offset + PAGE_SIZE >= hits.total.value;
+  /** @type {Hit[]} */
+  const exactHits = JSON.parse(text, keepNumberText).hits.hits;
+  getElement('hits').replaceChildren(
+    ...hits.hits.map((hit, hitIndex) =>
+      createHit({ ...hit, _source: exactHits[hitIndex]._source }),
+    ),
+  );
+}
+
+/**
+ * Makes `JSON.stringify` write a number's original digits, which a JavaScript number may round.
+ *
+ * @param {string} _key
+ * @param {unknown} value
+ * @param {{source?: string}} [context] only in browsers that have `JSON.rawJSON`
+ */
+function keepNumberText(_key, value, context) {
+  return typeof value === 'number' && context?.source
+    ? /** @type {JSON & {rawJSON: (text: string) => object}} */ (JSON).rawJSON(context.source)
+    : value;
 }
 
 /** @param {string} text */
@@ -64,7 +96,8 @@ function createQuery(text) {
 
 /** @param {Hit} hit */
 function createHit(hit) {
-  const fields = Object.entries(hit._source ?? {})
+  const entries = Object.entries(hit._source ?? {});
+  const fields = entries
     .slice(0, MAX_FIELD_COUNT)
     .map(([name, value]) =>
       createElement(
@@ -75,12 +108,18 @@ function createHit(hit) {
       ),
     );
   const score = createElement('span', 'muted', `score ${hit._score?.toFixed(2)}`);
-  return createElement(
+  const item = createElement(
     'li',
     '',
     createElement('div', 'title', createElement('h3', '', hit._id), score),
     createElement('dl', '', ...fields),
   );
+  const omittedCount = entries.length - fields.length;
+  if (omittedCount > 0) {
+    const noun = omittedCount === 1 ? 'field' : 'fields';
+    item.append(createElement('p', 'muted', `… and ${formatCount(omittedCount)} more ${noun}`));
+  }
+  return item;
 }
 
 /** @param {unknown} value */

@@ -5,7 +5,7 @@ import { createBadge, createElement, formatCount, getControl, getElement } from 
 
 /**
  * @typedef {{name: string, state: 'up' | 'draining' | 'down', cluster_manager: string, shards: string, leaders: string}} NodeRow
- * @typedef {{index: string, shard: string, prirep: string, state: string, docs: string | null, node: string | null, range: string}} ReplicaRow
+ * @typedef {{index: string, shard: string, prirep: keyof typeof REPLICA_ROLES, state: string, docs: string | null, node: string | null, range: string}} ReplicaRow
  * @typedef {{cluster_name: string, status: 'green' | 'yellow' | 'red', problems: string[]}} Health
  */
 
@@ -16,31 +16,60 @@ const NODE_TONES = /** @type {const} */ ({
   unknown: 'gray',
 });
 
+const REPLICA_ROLES = { p: 'leader', r: 'follower', s: 'search replica' };
+
 /** @type {string[]} */
 let lastNodeNames = [];
 
 export async function updateShards() {
-  /** @type {[Health, NodeRow[], ReplicaRow[]]} */
-  const [health, nodes, replicas] = await Promise.all([
+  // Without a metadata majority, a node may report the health but refuse the `_cat` requests.
+  const [health, tables] = await Promise.allSettled([
     fetchJson('/_cluster/health'),
-    fetchJson('/_cat/nodes?format=json'),
-    fetchJson('/_cat/shards?format=json'),
-  ]).catch((error) => {
-    getElement('health').replaceChildren(createBadge('gray', 'unknown'));
-    getElement('problems').replaceChildren();
+    Promise.all([fetchJson('/_cat/nodes?format=json'), fetchJson('/_cat/shards?format=json')]),
+  ]);
+  if (tables.status === 'fulfilled') {
+    showNodes(...tables.value);
+  } else {
     getElement('nodes').replaceChildren(
       ...lastNodeNames.map((name) =>
         createElement('div', 'node', createNodeTitle(name, 'unknown')),
       ),
     );
-    throw error;
-  });
-  getElement('cluster').textContent = `cluster ${health.cluster_name}`;
-  getElement('health').replaceChildren(createBadge(health.status, health.status));
-  getElement('problems').replaceChildren(
-    ...health.problems.map((problem) => createElement('li', '', problem)),
-  );
+  }
+  showHealth(health.status === 'fulfilled' ? health.value : null);
+  for (const result of [health, tables]) {
+    if (result.status === 'rejected') {
+      throw result.reason;
+    }
+  }
+}
 
+/**
+ * Dispatches `change` on the element `health` if the status differs from the displayed one.
+ *
+ * @param {Health | null} health null if its request failed
+ */
+function showHealth(health) {
+  if (health) {
+    getElement('cluster').textContent = `cluster ${health.cluster_name}`;
+  }
+  getElement('dashboard').classList.toggle('disconnected', health === null);
+  getElement('problems').replaceChildren(
+    ...(health?.problems ?? []).map((problem) => createElement('li', '', problem)),
+  );
+  const element = getElement('health');
+  const status = health?.status ?? 'unknown';
+  if (element.textContent !== status) {
+    element.replaceChildren(createBadge(health?.status ?? 'gray', status));
+    element.dispatchEvent(new Event('change'));
+  }
+}
+
+/**
+ * @param {NodeRow[]} nodes
+ * @param {ReplicaRow[]} replicas
+ */
+function showNodes(nodes, replicas) {
   nodes.sort((left, right) => left.name.localeCompare(right.name, 'en', { numeric: true }));
   lastNodeNames = nodes.map((node) => node.name);
   const cards = nodes.map((node) =>
@@ -111,9 +140,13 @@ function createIndexRows(replicas) {
 
 /** @param {ReplicaRow} replica */
 function createReplica(replica) {
-  const role = replica.prirep === 'p' ? 'leader' : 'follower';
+  const role = REPLICA_ROLES[replica.prirep];
   const state = replica.state.toLowerCase();
-  const element = createElement('span', `replica ${role} ${state}`, replica.shard);
+  const element = createElement(
+    'span',
+    `replica ${role.replace(' ', '-')} ${state}`,
+    replica.shard,
+  );
   const size = replica.docs === null ? '' : `, ${formatCount(Number(replica.docs))} documents`;
   element.title = `${role}, ${state}, hashes ${replica.range}${size}`;
   return element;
@@ -131,6 +164,9 @@ function updateIndexChoices(indices) {
       select.replaceChildren(
         ...indices.map((index) => new Option(index, index, false, index === selected)),
       );
+      if (selected !== '' && select.value !== selected) {
+        select.dispatchEvent(new Event('change'));
+      }
     }
   }
 }

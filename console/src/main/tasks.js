@@ -1,16 +1,21 @@
-// Running and recent reshards, rollovers and repairs.
+// Running and recent reshards, rollovers, repairs and by-query tasks.
 
 import { fetchJson } from './api.js';
-import { createBadge, createElement, getElement } from './dom.js';
+import { createBadge, createElement, formatCount, getElement } from './dom.js';
 
 const MAX_COMPLETED_COUNT = 10;
 
 /**
+ * @typedef {{total: number, updated: number, deleted: number, version_conflicts: number}} ByQueryStatus
+ */
+
+/**
  * @typedef {object} Task
  * @property {boolean} completed
- * @property {{action: string, index: string, start_time_in_millis: number}} task
+ * @property {{action: string, index: string, start_time_in_millis: number, cancelled?: boolean, status?: ByQueryStatus}} task
  * @property {{phase: string, percent: number, completed_shards: number, total_shards: number}} progress
  * @property {{reason: string}} [error]
+ * @property {{failures: {cause: {reason: string}}[]}} [response] of a completed by-query task
  */
 
 export async function updateTasks() {
@@ -26,29 +31,51 @@ export async function updateTasks() {
   );
 }
 
-/** @param {Task} task */
-function createTask({ completed, task, progress, error }) {
-  const badge = completed
-    ? createBadge('green', 'completed')
-    : createBadge('blue', `${progress.percent}%`);
+/** @param {Task} report */
+function createTask(report) {
+  const { completed, task, progress } = report;
   const item = createElement(
     'div',
     'task',
-    createElement(
-      'div',
-      'title',
-      `${task.action} ${task.index}`,
-      error ? createBadge('red', 'failed') : badge,
-    ),
+    createElement('div', 'title', `${task.action} ${task.index}`, createStateBadge(report)),
   );
   if (!completed) {
     item.append(
       Object.assign(createElement('progress', ''), { max: 100, value: progress.percent }),
     );
   }
-  const details = completed
-    ? `started ${new Date(task.start_time_in_millis).toLocaleString()}`
-    : `${progress.phase}: ${progress.completed_shards} of ${progress.total_shards} shards`;
-  item.append(createElement('p', 'muted', error?.reason ?? details));
+  const details = [
+    task.status && formatDocumentCounts(task.status),
+    !task.status &&
+      !completed &&
+      `${progress.phase}: ${progress.completed_shards} of ${progress.total_shards} shards`,
+    completed && `started ${new Date(task.start_time_in_millis).toLocaleString()}`,
+    findFailureReason(report),
+  ];
+  item.append(createElement('p', 'muted', details.filter(Boolean).join(' · ')));
   return item;
+}
+
+/** @param {Task} report */
+function findFailureReason({ error, response }) {
+  return error?.reason ?? response?.failures[0]?.cause.reason;
+}
+
+/** @param {Task} report */
+function createStateBadge(report) {
+  if (findFailureReason(report) !== undefined) {
+    return createBadge('red', 'failed');
+  }
+  if (report.task.cancelled) {
+    return createBadge('yellow', report.completed ? 'cancelled' : 'cancelling');
+  }
+  return report.completed
+    ? createBadge('green', 'completed')
+    : createBadge('blue', `${report.progress.percent}%`);
+}
+
+/** @param {ByQueryStatus} status */
+function formatDocumentCounts({ total, updated, deleted, version_conflicts: conflictCount }) {
+  const conflicts = conflictCount > 0 ? `, version conflicts: ${formatCount(conflictCount)}` : '';
+  return `${formatCount(updated + deleted)} of ${formatCount(total)} documents changed${conflicts}`;
 }

@@ -6,7 +6,6 @@ import { createServer } from 'node:http';
 import { after, before, test } from 'node:test';
 import { setTimeout as delay } from 'node:timers/promises';
 import { launchBrowser } from './browser.js';
-import { testKnownIssue } from './known-issue.js';
 
 /** @type {{securedUrl: string, adminKey: string, secondNodePid: number, otherNodePid: number, openNodePid: number, openUrl: string}} */
 const fixture = JSON.parse(process.env.CEDARLINE_FIXTURE ?? '');
@@ -266,7 +265,7 @@ test('an index of 128 shards shows its lag, all new events and a second page', a
   assert.equal(await page.isVisible('#next-page'), false);
 });
 
-testKnownIssue('console-1', 'the live view shows the newest of large events', async (context) => {
+test('the live view shows the newest of large events', async (context) => {
   const url = fixture.openUrl;
   await sendRequest('PUT', '/large', { settings: { number_of_shards: 1 } }, url);
   await sendRequest('PUT', '/_feed/large', { index: 'large' }, url);
@@ -278,10 +277,11 @@ testKnownIssue('console-1', 'the live view shows the newest of large events', as
   await page.selectOption('#feed-index', 'large');
   await waitForText(page, '#events tbody tr', 'clientlarge');
   const newestRow = await page.textContent('#events tbody tr:first-child');
-  assert.match(newestRow ?? '', /"price":48\b/, `console-1: the first row is ${newestRow}`);
+  assert.match(newestRow ?? '', /"price":48\b/);
+  assert.equal(await page.locator('#events tbody tr', { hasText: 'clientlarge' }).count(), 49);
 });
 
-testKnownIssue('console-2', 'a failed by-query task is not shown as completed', async (context) => {
+test('a failed by-query task is not shown as completed', async (context) => {
   const url = fixture.openUrl;
   await sendRequest('PUT', '/prices/_doc/L1?refresh=true', { price: 1 }, url);
   const body = { script: { source: "ctx._source.price = 'text'" } };
@@ -295,22 +295,38 @@ testKnownIssue('console-2', 'a failed by-query task is not shown as completed', 
   assert.equal(status.response.failures.length, 1);
   const page = await openConsole(context, url);
   const title = await page.locator('.task .title', { hasText: 'prices' }).textContent();
-  assert.match(title ?? '', /failed$/, `console-2: the task is shown as ${title}`);
+  assert.match(title ?? '', /failed$/);
+  await waitForText(page, '.task', /0 of 1 documents changed.*price/);
 });
 
-testKnownIssue(
-  'console-4',
-  'a key in curly quotes is not reported as an outage',
-  async (context) => {
-    const page = await openConsole(context, fixture.securedUrl);
-    await signIn(page, '', `“${fixture.adminKey}”`);
-    await waitForText(page, '#sign-in .error', /./);
-    const error = await page.textContent('#sign-in .error');
-    assert.doesNotMatch(error ?? '', /does not answer/, `console-4: the sign-in shows ${error}`);
-  },
-);
+test('a by-query task shows its documents while it runs and once cancelled', async (context) => {
+  const url = fixture.openUrl;
+  const lines = '{"index":{}}\n{"price":1}\n'.repeat(5);
+  await sendRequest('POST', '/throttled/_bulk?refresh=true', lines, url);
+  const parameters = 'wait_for_completion=false&scroll_size=2&requests_per_second=0.01';
+  const body = { query: { match_all: {} } };
+  const { task } = await sendRequest(
+    'POST',
+    `/throttled/_delete_by_query?${parameters}`,
+    body,
+    url,
+  );
+  const page = await openConsole(context, url);
+  await waitForText(page, '.task', /throttled\d+%.*2 of 5 documents changed/);
+  await sendRequest('POST', `/_tasks/${task}/_cancel`, undefined, url);
+  await waitForText(page, '.task', /throttledcancelled.*2 of 5 documents changed/);
+});
 
-testKnownIssue('console-5', 'a hit shows all fields, or marks the omission', async (context) => {
+test('a key in curly quotes is not reported as an outage', async (context) => {
+  const page = await openConsole(context, fixture.securedUrl);
+  await signIn(page, '', `“${fixture.adminKey}”`);
+  await waitForText(page, '#sign-in .error', /./);
+  const error = await page.textContent('#sign-in .error');
+  assert.doesNotMatch(error ?? '', /does not answer/);
+  assert.match(error ?? '', /API key.*U\+201C/);
+});
+
+test('a hit shows all fields, or marks the omission', async (context) => {
   const fields = Array.from({ length: 25 }, (_, index) => [`field${index}`, 'oak']);
   await sendRequest(
     'PUT',
@@ -323,10 +339,80 @@ testKnownIssue('console-5', 'a hit shows all fields, or marks the omission', asy
   await submitSearch(page, '');
   await waitForText(page, '#hit-count', '1 found');
   const hit = await page.textContent('#hits li');
-  assert.match(hit ?? '', /field24|more|…/, `console-5: the hit is shown as ${hit}`);
+  assert.match(hit ?? '', /field19oak… and 5 more fields$/);
 });
 
-testKnownIssue('console-3', 'a secured cluster without a majority is red', async (context) => {
+test('a nested number is shown as it was written', async (context) => {
+  const source = '{"ids":[9007199254740993,"9007199254740993"]}';
+  await sendRequest('PUT', '/nested/_doc/L1?refresh=true', source, fixture.openUrl);
+  const page = await openConsole(context, fixture.openUrl);
+  await page.selectOption('#search-index', 'nested');
+  await submitSearch(page, '');
+  assert.equal(await page.textContent('#hits dd'), '[9007199254740993,"9007199254740993"]');
+});
+
+test('a page past the last hit is replaced by the last page', async (context) => {
+  const url = fixture.openUrl;
+  const lines = Array.from({ length: 11 }, (_, id) => `{"index":{"_id":"${id}"}}\n{"price":1}\n`);
+  await sendRequest('POST', '/shrinking/_bulk?refresh=true', lines.join(''), url);
+  const page = await openConsole(context, url);
+  await page.selectOption('#search-index', 'shrinking');
+  await submitSearch(page, '');
+  await waitForText(page, '#hit-count', '11 found');
+  await sendRequest('DELETE', '/shrinking/_doc/0?refresh=true', undefined, url);
+  await page.click('#next-page');
+  await waitForText(page, '#hit-count', '10 found');
+  assert.equal(await page.locator('#hits li').count(), 10);
+});
+
+test('a failed first request is repeated without a sign-in form', async (context) => {
+  const page = await openConsole(context, fixture.openUrl);
+  await page.route('**/_security/whoami', (route) => route.abort());
+  await page.reload();
+  await waitForText(page, '.error', 'does not answer');
+  assert.equal(await page.isVisible('#sign-in'), false);
+  await page.unrouteAll();
+  await page.locator('#dashboard').waitFor();
+  assert.equal(await page.isVisible('#connection'), false);
+});
+
+test('hits are dimmed in an outage, and a failed search is repeated after it', async (context) => {
+  const page = await openAsAdmin(context);
+  await submitSearch(page, 'bicycle');
+  await waitForText(page, '#hit-count', '1 found');
+  await page.context().setOffline(true);
+  await waitForText(page, '#health', 'unknown');
+  assert.equal(await page.evaluate('getComputedStyle(hits).opacity'), '0.5');
+  await submitSearch(page, 'lamp');
+  await waitForText(page, '#search .error', 'does not answer');
+  await page.context().setOffline(false);
+  await waitForText(page, '#search:not(.stale) #hits dd', 'lamp');
+});
+
+test('the live view keeps the error of unavailable shards while paused', async (context) => {
+  const page = await openAsAdmin(context);
+  const json = { events: [], unavailable_shards: 4 };
+  await page.route('**/_recent_events', (route) => route.fulfill({ json }));
+  await waitForText(page, '#feed .error', 'did not answer: 4');
+  await page.check('#feed-paused');
+  await page.waitForRequest('**/_tasks');
+  await page.waitForRequest('**/_tasks');
+  assert.match((await page.textContent('#feed .error')) ?? '', /did not answer: 4/);
+  assert.notEqual(await page.textContent('#events'), 'No retained events.');
+});
+
+test('a search replica has its label, and no events remain without an index', async (context) => {
+  const page = await openAsAdmin(context);
+  await waitForText(page, '#events td', 'bicycle');
+  const replica = { index: 'listings', shard: '0', prirep: 's', state: 'UNASSIGNED', node: null };
+  let json = [{ ...replica, docs: null, range: '0-ff' }];
+  await page.route('**/_cat/shards?format=json', (route) => route.fulfill({ json }));
+  await page.locator('#nodes .replica[title^="search replica, unassigned"]').waitFor();
+  json = [];
+  await waitForText(page, '#events', /^The cluster has no index\.$/);
+});
+
+test('a secured cluster without a majority is red', async (context) => {
   const { api_key: key } = await sendRequest('PUT', '/_security/api_keys/dashboard', {
     roles: ['monitor'],
   });
@@ -343,7 +429,7 @@ testKnownIssue('console-3', 'a secured cluster without a majority is red', async
   await page.waitForRequest('**/_cluster/health');
   await page.waitForRequest('**/_cluster/health');
   const health = await page.textContent('#health');
-  assert.equal(health, 'red', `console-3: health is shown as ${health}`);
+  assert.equal(health, 'red');
 });
 
 test('no node is shown as up while the serving node is paused or dead', async (context) => {

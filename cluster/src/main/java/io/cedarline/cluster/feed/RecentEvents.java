@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecentEvents {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final int MAX_BYTES_PER_SHARD = 1 << 20;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_PREVIEW_BYTES = 400;
 
   /** A shard first gives this many times its even share, because traffic is uneven. */
@@ -122,11 +122,25 @@ public final class RecentEvents {
   private static CompletableFuture<Sample> sampleShard(ShardReplica replica, int count) {
     FeedState state = replica.getFeedState();
     long firstSequence = Math.max(state.floorSequence(), state.nextSequence() - count);
+    return readSummaries(replica, firstSequence, state.nextSequence(), new ArrayList<>());
+  }
+
+  /** Appends the events before {@code endSequence} to {@code summaries}, one page at a time. */
+  private static CompletableFuture<Sample> readSummaries(
+      ShardReplica replica, long fromSequence, long endSequence, List<Summary> summaries) {
+    if (fromSequence >= endSequence) {
+      return CompletableFuture.completedFuture(new Sample(summaries, 0));
+    }
     return replica
-        .readEvents(firstSequence, count, MAX_BYTES_PER_SHARD)
-        .thenApply(
-            page ->
-                new Sample(page.events().stream().map(RecentEvents::summarizeEvent).toList(), 0));
+        .readEvents(fromSequence, Math.toIntExact(endSequence - fromSequence), MAX_PAGE_BYTES)
+        .thenCompose(
+            page -> {
+              page.events().forEach(event -> summaries.add(summarizeEvent(event)));
+              // A page without progress marks the end of the readable log.
+              long nextSequence =
+                  page.nextSequence() > fromSequence ? page.nextSequence() : endSequence;
+              return readSummaries(replica, nextSequence, endSequence, summaries);
+            });
   }
 
   private static Summary summarizeEvent(Event event) {
