@@ -21,6 +21,8 @@ public final class AnalysisBudget {
   /** A character filter's output can become one token, so its length has a lower limit. */
   private static final int STEPS_PER_VALUE_CHARACTER = 16;
 
+  private static final AnalysisBudget NONE = new AnalysisBudget(Long.MAX_VALUE);
+
   private final long maxStepCount;
   private long stepCount;
 
@@ -28,7 +30,7 @@ public final class AnalysisBudget {
     this.maxStepCount = maxStepCount;
   }
 
-  /** Returns the budget for compiling the synonyms of new settings. */
+  /** Returns the budget for validating the synonyms of new settings. */
   public static AnalysisBudget createForDefinition() {
     return new AnalysisBudget(MAX_DEFINITION_STEPS);
   }
@@ -59,8 +61,13 @@ public final class AnalysisBudget {
     }
   }
 
+  /** Runs {@code work} without the budget of the current thread. */
+  static <T> T callUnmetered(Supplier<T> work) {
+    return NONE.callMetered(work);
+  }
+
   static boolean isActive() {
-    return CURRENT.isBound();
+    return !CURRENT.orElse(NONE).equals(NONE);
   }
 
   static void addSteps(long addedCount) {

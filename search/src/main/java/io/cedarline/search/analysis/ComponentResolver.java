@@ -41,9 +41,12 @@ final class ComponentResolver {
 
   private final IndexSettings settings;
   private final JsonNode analysis;
+  private final boolean validatesSynonyms;
 
-  ComponentResolver(IndexSettings settings) {
+  /** Unless {@code validatesSynonyms}, synonym rules are not parsed before their first use. */
+  ComponentResolver(IndexSettings settings, boolean validatesSynonyms) {
     this.settings = settings;
+    this.validatesSynonyms = validatesSynonyms;
     analysis = settings.getAnalysis();
   }
 
@@ -55,11 +58,9 @@ final class ComponentResolver {
     sections
         .getEntries("tokenizer")
         .forEach(entry -> createTokenizer(TextNode.valueOf(entry.getKey())));
-    try (Analyzer ruleAnalyzer = new WhitespaceAnalyzer()) {
-      sections
-          .getEntries("filter")
-          .forEach(entry -> createFilter(TextNode.valueOf(entry.getKey()), ruleAnalyzer));
-    }
+    sections
+        .getEntries("filter")
+        .forEach(entry -> createFilter(TextNode.valueOf(entry.getKey()), WhitespaceAnalyzer::new));
   }
 
   Analyzer createAnalyzer(String name, JsonNode definition) {
@@ -108,9 +109,8 @@ final class ComponentResolver {
                   filter ->
                       filter.effect() == Effect.NORMALIZING || filter.effect() == Effect.REWRITING)
               .toList();
-      try (Analyzer ruleAnalyzer = new AnalysisChain(charFilters, tokenizer, ruleFilters)) {
-        filters.add(createFilter(reference, ruleAnalyzer));
-      }
+      filters.add(
+          createFilter(reference, () -> new AnalysisChain(charFilters, tokenizer, ruleFilters)));
       if (isNormalizer && filters.getLast().effect() != Effect.NORMALIZING) {
         throw parameters.createError("a normalizer cannot use filter [" + reference.asText() + "]");
       }
@@ -143,7 +143,7 @@ final class ComponentResolver {
                     List.of()));
   }
 
-  private Filter createFilter(JsonNode reference, Analyzer ruleAnalyzer) {
+  private Filter createFilter(JsonNode reference, Supplier<Analyzer> ruleAnalyzerFactory) {
     // In OpenSearch, the predefined filter has another max_gram than the default of its type.
     boolean isPredefinedEdgeNgram =
         reference.asText().equals("edge_ngram")
@@ -155,7 +155,12 @@ final class ComponentResolver {
             ? Json.MAPPER.createObjectNode().put("type", "edge_ngram").put("max_gram", 1)
             : reference,
         (type, parameters) -> {
-          Filter filter = TokenFilters.create(type, parameters, settings, ruleAnalyzer);
+          Filter filter =
+              TokenFilters.create(
+                  type,
+                  parameters,
+                  settings,
+                  new Synonyms.Context(ruleAnalyzerFactory, validatesSynonyms));
           FilterCost cost = FilterCost.of(type, parameters);
           return new Filter(
               filter.effect(), input -> filter.wrapper().apply(cost.meterInput(input)));

@@ -15,22 +15,40 @@ import org.apache.lucene.analysis.Analyzer;
 
 /** The analyzers and normalizers of an index, built-in and custom. Thread-safe. */
 public final class IndexAnalyzers {
-  /** A mapping update keeps the settings, and must not compile the synonyms again. */
-  private static final Cache<String, IndexAnalyzers> INSTANCES =
+  /** Rules of this total length are compiled in a few milliseconds. */
+  private static final int MAX_SHORT_SYNONYMS_LENGTH = 8 << 10;
+
+  /** A change of the mappings or of another setting must not compile the synonyms again. */
+  private static final Cache<AnalysisKey, IndexAnalyzers> INSTANCES =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
+  /** The settings that components read. */
+  private record AnalysisKey(JsonNode analysis, int version, int maxNgramDiff, int maxShingleDiff) {
+    AnalysisKey(IndexSettings settings) {
+      this(
+          settings.getAnalysis(),
+          settings.getAnalysisVersion(),
+          settings.getMaxNgramDiff(),
+          settings.getMaxShingleDiff());
+    }
+  }
 
   private record BoundKey(String name, boolean isNormalizer, int length) {}
 
+  private final IndexSettings settings;
   private final JsonNode analysis;
+  private final boolean hasLongSynonyms;
   private final ComponentResolver components;
   private final TokenBounds tokenBounds;
   private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>();
   private final Map<String, Analyzer> normalizers = new ConcurrentHashMap<>();
   private final Map<BoundKey, TokenBound> bounds = new ConcurrentHashMap<>();
 
-  private IndexAnalyzers(IndexSettings settings) {
+  private IndexAnalyzers(IndexSettings settings, boolean validatesSynonyms) {
+    this.settings = settings;
     analysis = settings.getAnalysis();
-    components = new ComponentResolver(settings);
+    hasLongSynonyms = countSynonymCharacters(analysis) > MAX_SHORT_SYNONYMS_LENGTH;
+    components = new ComponentResolver(settings, validatesSynonyms);
     tokenBounds = new TokenBounds(analysis, settings.getAnalysisVersion());
     if (analysis.isMissingNode()) {
       return;
@@ -42,9 +60,32 @@ public final class IndexAnalyzers {
     sections.rejectUnreadKeys();
   }
 
-  /** Builds every component in {@code settings}; an invalid one raises a 400 that names it. */
+  private static long countSynonymCharacters(JsonNode node) {
+    JsonNode rules = node.path("synonyms");
+    return rules.asText().length()
+        + rules.valueStream().mapToLong(rule -> rule.asText().length()).sum()
+        + node.valueStream()
+            .filter(JsonNode::isContainerNode)
+            .mapToLong(IndexAnalyzers::countSynonymCharacters)
+            .sum();
+  }
+
+  /**
+   * Builds every component in {@code settings}; an invalid one raises a 400 that names it. Synonym
+   * rules are parsed only by {@link #validateSynonyms} and at their first use.
+   */
   public static IndexAnalyzers of(IndexSettings settings) {
-    return INSTANCES.get(settings.toJson(), _ -> new IndexAnalyzers(settings));
+    return INSTANCES.get(new AnalysisKey(settings), _ -> new IndexAnalyzers(settings, false));
+  }
+
+  /** Raises a 400 if a synonym rule is invalid in an analyzer that uses it. It can take seconds. */
+  public static void validateSynonyms(IndexSettings settings) {
+    IndexAnalyzers _ = new IndexAnalyzers(settings, true);
+  }
+
+  /** Returns whether the first analysis of a text may take too long for an event loop. */
+  public boolean hasLongSynonyms() {
+    return hasLongSynonyms;
   }
 
   /** Returns whether {@code analyzer} makes shingles or bigrams of neighbouring tokens. */
@@ -103,7 +144,7 @@ public final class IndexAnalyzers {
   /** Builds a custom analyzer whose components are names or inline definitions. */
   public Analyzer createTransientAnalyzer(ObjectNode definition) {
     PatternLimits.findExpressions(definition).forEach(PatternLimits::validateExpression);
-    return components.createAnalyzer("_anonymous", definition);
+    return new ComponentResolver(settings, true).createAnalyzer("_anonymous", definition);
   }
 
   private static CedarlineException createNotFoundError(String kind, String name) {

@@ -2,68 +2,109 @@ package io.cedarline.search.analysis;
 
 import io.cedarline.search.parse.JsonOptions;
 import java.io.IOException;
-import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.lang.ref.SoftReference;
 import java.text.ParseException;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
-import org.apache.lucene.util.CharsRef;
+import org.jspecify.annotations.Nullable;
 
-/** Creates synonym filters from inline rules in Solr's format. */
+/**
+ * The inline rules of one synonym filter in one analyzer. They are compiled by the first thread
+ * that analyses text with them, so an event loop can build a schema. The garbage collector discards
+ * the result before the heap is exhausted. Thread-safe.
+ */
 final class Synonyms {
-  private static final int MAX_PAIR_COUNT = 1 << 21;
-  private static final int STEPS_PER_PAIR = 64;
+  /**
+   * Where a filter stands.
+   *
+   * @param ruleAnalyzerFactory creates the chain before the filter, which analyses the rules
+   * @param validatesRules whether the rules are new, and so must be parsed at once
+   */
+  record Context(Supplier<Analyzer> ruleAnalyzerFactory, boolean validatesRules) {}
 
-  private Synonyms() {}
+  /** {@code map} is null if there are no rules. */
+  private record Compiled(@Nullable SynonymMap map) {}
 
-  /** A rule with n words has n squared pairs. Stored settings are compiled without a budget. */
-  private static final class MeteredParser extends SolrSynonymParser {
-    private int pairCount;
+  private final List<String> rules;
+  private final boolean expands;
+  private final Supplier<Analyzer> ruleAnalyzerFactory;
+  private volatile SoftReference<@Nullable Compiled> compiled = new SoftReference<>(null);
 
-    MeteredParser(boolean expands, Analyzer ruleAnalyzer) {
-      super(true, expands, ruleAnalyzer);
-    }
-
-    @Override
-    public void add(CharsRef input, CharsRef output, boolean includesOriginal) {
-      if (AnalysisBudget.isActive() && ++pairCount > MAX_PAIR_COUNT) {
-        throw AnalysisBudget.createError(
-            "the [synonyms] of a filter have more than %d pairs of words; shorten the longest rules, or map their words to one with [=>]"
-                .formatted(MAX_PAIR_COUNT));
-      }
-      AnalysisBudget.addSteps((long) STEPS_PER_PAIR + input.length + output.length);
-      super.add(input, output, includesOriginal);
-    }
+  private Synonyms(JsonOptions parameters, Supplier<Analyzer> ruleAnalyzerFactory) {
+    expands = parameters.getBoolean("expand", true);
+    rules = parameters.getStrings("synonyms");
+    this.ruleAnalyzerFactory = ruleAnalyzerFactory;
   }
 
   static UnaryOperator<TokenStream> create(
-      JsonOptions parameters, Analyzer ruleAnalyzer, boolean keepsGraph) throws IOException {
-    boolean expands = parameters.getBoolean("expand", true);
+      JsonOptions parameters, Context context, boolean keepsGraph) throws IOException {
+    Synonyms synonyms = new Synonyms(parameters, context.ruleAnalyzerFactory);
     boolean lenient = parameters.getBoolean("lenient", false);
     // The rules of any filter that only searches use can be updated, with or without this flag.
     parameters.getBoolean("updateable", false);
-    SolrSynonymParser parser = new MeteredParser(expands, ruleAnalyzer);
-    for (String rule : parameters.getStrings("synonyms")) {
-      try {
-        parser.parse(new StringReader(rule));
-      } catch (ParseException e) {
-        if (!lenient) {
-          Throwable cause = e.getCause() == null ? e : e.getCause();
-          throw parameters.createError("invalid rule [" + rule + "]: " + cause.getMessage());
+    if (context.validatesRules) {
+      SynonymMapBuilder _ =
+          synonyms.parseRules(
+              (rule, cause) -> {
+                if (!lenient) {
+                  throw parameters.createError(
+                      "invalid rule [" + rule + "]: " + cause.getMessage());
+                }
+              });
+    }
+    return input -> new DeferredSynonymFilter(input, tokens -> synonyms.wrap(tokens, keepsGraph));
+  }
+
+  private SynonymMapBuilder parseRules(BiConsumer<String, Throwable> errorHandler)
+      throws IOException {
+    SynonymMapBuilder builder = new SynonymMapBuilder();
+    try (Analyzer ruleAnalyzer = ruleAnalyzerFactory.get()) {
+      SynonymParser parser = new SynonymParser(expands, ruleAnalyzer, builder);
+      for (String rule : rules) {
+        try {
+          parser.parseRule(rule);
+        } catch (ParseException e) {
+          errorHandler.accept(rule, e.getCause() == null ? e : e.getCause());
         }
       }
     }
-    SynonymMap synonyms = parser.build();
-    if (synonyms.fst == null) {
-      return UnaryOperator.identity();
+    return builder;
+  }
+
+  private TokenStream wrap(TokenStream input, boolean keepsGraph) {
+    Compiled current = compiled.get();
+    SynonymMap map = (current == null ? compileIfAbsent() : current).map;
+    if (map == null) {
+      return input;
     }
-    return keepsGraph
-        ? input -> new SynonymGraphFilter(input, synonyms, false)
-        : input -> createOverlayFilter(input, synonyms);
+    return keepsGraph ? new SynonymGraphFilter(input, map, false) : createOverlayFilter(input, map);
+  }
+
+  /** The request that happens to compile the rules must get the same answer as any other. */
+  private synchronized Compiled compileIfAbsent() {
+    Compiled current = compiled.get();
+    if (current == null) {
+      current = AnalysisBudget.callUnmetered(this::compileRules);
+      compiled = new SoftReference<>(current);
+    }
+    return current;
+  }
+
+  /** The rules have been validated, so an invalid one belongs to a {@code lenient} filter. */
+  private Compiled compileRules() {
+    try {
+      return new Compiled(parseRules((_, _) -> {}).build());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

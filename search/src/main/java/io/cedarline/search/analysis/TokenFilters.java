@@ -11,7 +11,6 @@ import io.cedarline.search.parse.JsonOptions;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.StopFilter;
@@ -64,9 +63,8 @@ final class TokenFilters {
 
   private TokenFilters() {}
 
-  /** {@code ruleAnalyzer} is the chain before this filter, which analyses synonym rules. */
   static Filter create(
-      String type, JsonOptions parameters, IndexSettings settings, Analyzer ruleAnalyzer)
+      String type, JsonOptions parameters, IndexSettings settings, Synonyms.Context synonymContext)
       throws IOException {
     // Stored terms and positions must stay searchable, so an index keeps its version's filters.
     boolean isVersion1 = settings.getAnalysisVersion() == 1;
@@ -160,9 +158,9 @@ final class TokenFilters {
                 : readWords(parameters, "word_list", "word_list_case");
         yield new Filter(EXPANDING, input -> new DictionaryCompoundWordTokenFilter(input, words));
       }
-      case "synonym" -> new Filter(EXPANDING, Synonyms.create(parameters, ruleAnalyzer, false));
+      case "synonym" -> new Filter(EXPANDING, Synonyms.create(parameters, synonymContext, false));
       case "synonym_graph" ->
-          new Filter(EXPANDING, Synonyms.create(parameters, ruleAnalyzer, true));
+          new Filter(EXPANDING, Synonyms.create(parameters, synonymContext, true));
       case "word_delimiter" -> new Filter(EXPANDING, WordDelimiters.create(parameters, false));
       case "word_delimiter_graph" -> new Filter(EXPANDING, WordDelimiters.create(parameters, true));
       default -> throw parameters.createError("unsupported type [" + type + "]");

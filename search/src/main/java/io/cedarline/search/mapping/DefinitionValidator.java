@@ -7,7 +7,6 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
-import io.cedarline.common.runtime.AbortedException;
 import io.cedarline.common.text.Utf8;
 import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.analysis.IndexAnalyzers;
@@ -65,14 +64,13 @@ record DefinitionValidator(@Nullable IndexSchema previous) {
   }
 
   private IndexAnalyzers buildAnalyzers(IndexSettings settings) {
-    if (previous != null && previous.getSettings().getAnalysis().equals(settings.getAnalysis())) {
-      return IndexAnalyzers.of(settings);
+    if (previous == null || !previous.getSettings().hasSameAnalysis(settings)) {
+      AnalysisBudget.createForDefinition()
+          .runOrRefuse(() -> IndexAnalyzers.validateSynonyms(settings));
+    } else if (previous.getSettings().getAnalysisVersion() != settings.getAnalysisVersion()) {
+      IndexAnalyzers.validateSynonyms(settings);
     }
-    try {
-      return AnalysisBudget.createForDefinition().callMetered(() -> IndexAnalyzers.of(settings));
-    } catch (AbortedException e) {
-      throw e.getError();
-    }
+    return IndexAnalyzers.of(settings);
   }
 
   /** Shards store a definition in UTF-8, which would replace an unpaired surrogate. */

@@ -71,7 +71,8 @@ final class SourceValidator implements SourceWalker.Visitor {
       type.validateValue(value);
       needsAnalysis |= type instanceof CompletionFieldType;
       if (type instanceof PercolatorFieldType) {
-        if (PercolatorFieldType.isCheapToCompile(value)) {
+        if (PercolatorFieldType.isCheapToCompile(value)
+            && !schema.getAnalyzers().hasLongSynonyms()) {
           SavedQuery.validateQuery(schema, value);
         } else {
           needsAnalysis = true;
