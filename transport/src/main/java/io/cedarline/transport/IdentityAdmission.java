@@ -76,8 +76,20 @@ final class IdentityAdmission implements PeerAdmission {
                 && !ownHolders.getFirst().address().equals(local.run().address()));
     markInheritedAddresses();
     previousRun = registry.findRun(localName);
-    List<Holder> predecessors = Stream.ofNullable(previousRun).map(Holder::of).toList();
-    registry.recordRun(null, localName, local.run(), listReplacedIds(predecessors, local.run()));
+    registry.recordRun(null, localName, local.run(), listEndedIds());
+  }
+
+  /**
+   * Returns what this start supersedes. The id of the previous run spares an ordinary reboot the
+   * comparison of its disk.
+   */
+  private List<UUID> listEndedIds() {
+    if (previousRun == null || previousRun.continuityId().equals(local.run().continuityId())) {
+      return List.of();
+    }
+    return lacksChangesOf(previousRun)
+        ? List.of(previousRun.continuityId())
+        : List.of(previousRun.continuityId(), previousRun.id());
   }
 
   /**
@@ -219,16 +231,15 @@ final class IdentityAdmission implements PeerAdmission {
   }
 
   /**
-   * The first run on a disk has no data. Any other exceeds and supersedes each of its ancestors.
+   * The first run on a disk has no data. The number of any other proves nothing, because an old
+   * disk raises it at every start.
    */
   private boolean needsComparison(PeerIdentity identity, NodeRun replacedRun) {
     NodeRun run = identity.run();
     return local.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.FOURTH
         && run.number() > 1
         && !run.continuityId().equals(replacedRun.continuityId())
-        && !identity.supersededIds().contains(replacedRun.id())
-        && (run.number() <= replacedRun.number()
-            || !identity.supersededIds().contains(replacedRun.continuityId()));
+        && !identity.supersededIds().contains(replacedRun.id());
   }
 
   /** Blocks. Later handshakes name the id of {@code replacedRun}, which ends the refusals. */
@@ -236,11 +247,15 @@ final class IdentityAdmission implements PeerAdmission {
     if (lacksChangesOf(replacedRun)) {
       local.rollbackRecorder().run();
     }
-    registry.recordRun(null, localName, local.run(), List.of(replacedRun.id()));
+    registry.renewSupersededId(replacedRun.id());
   }
 
-  /** A superseded run with a high number can be that of a disk which this one has replaced. */
+  /** A superseded run that is no ancestor can be that of a disk which this one has replaced. */
   private boolean lacksChangesOf(NodeRun replacedRun) {
+    Long lastRunNumber = local.lastRunNumbers().get(replacedRun.continuityId());
+    if (lastRunNumber != null) {
+      return replacedRun.number() > lastRunNumber && !registry.isSuperseded(replacedRun.id());
+    }
     if (previousRun == null) {
       return false;
     }

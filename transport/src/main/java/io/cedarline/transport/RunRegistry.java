@@ -97,6 +97,12 @@ final class RunRegistry {
     return inheritedAddresses.contains(address);
   }
 
+  /** Makes {@code id} the last of {@link #listSupersededIds}, also if it is already known. */
+  synchronized void renewSupersededId(UUID id) {
+    supersededIds.addLast(id);
+    scheduleWrite();
+  }
+
   /** Returns the last {@code maxCount} ids, oldest first. */
   synchronized List<UUID> listSupersededIds(int maxCount) {
     return supersededIds.reversed().stream().limit(maxCount).toList().reversed();

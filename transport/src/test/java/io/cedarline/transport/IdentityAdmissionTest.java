@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +90,7 @@ class IdentityAdmissionTest {
       transport.verifyIdentities(
           new LocalNode(
               presentedRun,
+              Map.of(),
               runtime,
               new FileSystemDisk(),
               registryFile,

@@ -148,6 +148,7 @@ public final class SimulatedNode {
   private LocalNode describeLocalNode() {
     return new LocalNode(
         NodeRun.of(process.getInfo(), logStore.getRunNumber()),
+        logStore.getLastRunNumbers(),
         runtime,
         disk,
         config.getMetadataDirectory().resolve("runs"),

@@ -403,6 +403,48 @@ class OldDiskTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void isolatedStartsDoNotHideASnapshot(boolean isRestored, boolean rebootsEachTime) {
+    SimulatedCluster cluster = startClusterWithIdentityChecks(3);
+    PlacementFixture fixture = new PlacementFixture(cluster, 1, 0);
+    SimulatedNode node = cluster.getNode(fixture.getRoutes().getFirst().getNodes().getFirst());
+    SimulatedNode.Backup backup = node.createBackup();
+    node.kill();
+    node.start();
+    cluster.awaitAllNodes();
+    fixture.writeDocuments(5);
+    cluster.getNetwork().isolate(node.getId());
+    // The peers miss this run, so they also ask a current disk to compare itself.
+    node.kill();
+    node.start();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    node.losePower();
+    if (isRestored) {
+      node.restoreBackup(backup);
+    }
+    for (int i = 0; i < 3; i++) {
+      node.start();
+      cluster.runFor(Duration.ofSeconds(1));
+      if (rebootsEachTime) {
+        node.losePower();
+      } else {
+        node.kill();
+      }
+    }
+    cluster.getNetwork().heal();
+    node.start();
+
+    if (isRestored) {
+      assertSoleReplicaWaits(fixture, node);
+    } else {
+      cluster.runFor(Duration.ofSeconds(15));
+      fixture.writeDocuments(5);
+      fixture.checkFeedAndDocuments();
+    }
+  }
+
   @Test
   void diskThatKnowsNoPeerIsAdmittedAfterTheComparison() {
     SimulatedCluster cluster = startClusterWithIdentityChecks(1);

@@ -166,6 +166,7 @@ public final class Node implements AutoCloseable {
     NodePorts ports = node.getPorts();
     return new LocalNode(
         NodeRun.of(node.getInfo(), ports.logStore().getRunNumber()),
+        ports.logStore().getLastRunNumbers(),
         ports.runtime(),
         ports.disk(),
         config.getMetadataDirectory().resolve("runs"),

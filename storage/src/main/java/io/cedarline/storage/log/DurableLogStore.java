@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -27,6 +28,7 @@ public final class DurableLogStore implements LogStore {
   private final UUID diskId;
   private final UUID continuityId;
   private final long runNumber;
+  private final Map<UUID, Long> lastRunNumbers;
   private final DiskStatus diskStatus;
   private final DiskReserve reserve;
   private final LogExecutors executors;
@@ -49,6 +51,7 @@ public final class DurableLogStore implements LogStore {
     diskStatus = recovery.status();
     reserve = new DiskReserve(directory, options.reserveBytes());
     reserve.prepareStart();
+    lastRunNumbers = EndedContinuities.recordEnd(directory, recovery.endedRun());
     Checkpointer checkpointer = new Checkpointer(directory, incarnation, options, reserve);
     recovery.commit(checkpointer);
     WriteAheadLog wal =
@@ -160,6 +163,11 @@ public final class DurableLogStore implements LogStore {
   @Override
   public long getRunNumber() {
     return runNumber;
+  }
+
+  @Override
+  public Map<UUID, Long> getLastRunNumbers() {
+    return lastRunNumbers;
   }
 
   @Override

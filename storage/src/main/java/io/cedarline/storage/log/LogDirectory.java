@@ -33,6 +33,10 @@ record LogDirectory(Disk disk, Path path) {
     return path.resolve("superseded");
   }
 
+  Path getEndedContinuitiesPath() {
+    return path.resolve("ended-continuities");
+  }
+
   Path getSegmentsPath() {
     return path.resolve("segments");
   }

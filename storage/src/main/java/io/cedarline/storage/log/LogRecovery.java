@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * manifest and the write-ahead log, but no segment. It changes nothing that either refers to.
  *
  * @param sequence the last batch that the registry includes
+ * @param endedRun the previous run, if this one has another continuity id
  * @param evidence what this start, or an earlier one whose groups are still suspect, has found
  * @param unreadableOffsets the sectors of the write-ahead log whose reads failed
  * @param isWalFilled whether that log has no blank sector
@@ -29,6 +31,7 @@ record LogRecovery(
     GroupRegistry registry,
     long sequence,
     Incarnation incarnation,
+    @Nullable Incarnation endedRun,
     DiskStatus status,
     Optional<Evidence> evidence,
     List<Long> unreadableOffsets,
@@ -55,6 +58,7 @@ record LogRecovery(
         new GroupRegistry(new SegmentTable(directory, 1), options.segmentBytes()),
         0,
         new Incarnation(diskId, incarnationId, 1, incarnationId, null),
+        null,
         DiskStatus.EMPTY,
         Optional.empty(),
         List.of(),
@@ -128,6 +132,7 @@ record LogRecovery(
             number,
             incarnationId,
             predecessorId.orElse(null)),
+        predecessorId.isPresent() ? null : previous,
         predecessorId.isPresent() ? DiskStatus.CURRENT : DiskStatus.SUSPECT,
         evidence.stream().findFirst(),
         replay.unreadableOffsets(),

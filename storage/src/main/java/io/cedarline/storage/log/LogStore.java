@@ -7,6 +7,7 @@ import io.cedarline.raft.Membership;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -32,6 +33,9 @@ public interface LogStore extends AutoCloseable {
 
   /** Returns how often the directory has been opened. Copies of it count independently. */
   long getRunNumber();
+
+  /** Returns the number of the last run under each earlier continuity id, as far as recorded. */
+  Map<UUID, Long> getLastRunNumbers();
 
   /**
    * Returns the strongest evidence that the disk was restored or copied, unless every group has
