@@ -174,6 +174,10 @@ record WriteHistoryPlanner(
     if (!recordsDeletions() || after.aliases().containsKey(name) || isOpen(after, name)) {
       return null;
     }
+    if (before.featureLevel() < FeatureLevel.FOURTH) {
+      // Until this raise, the start of a restore would have ended the whole floor.
+      return history.keyTimeFloor() > 0 && !wasAlias(name, history) ? new Deletion(null, 0) : null;
+    }
     if (!isOpen(before, name)) {
       return history.deletion();
     }
@@ -200,9 +204,20 @@ record WriteHistoryPlanner(
     return deletion != null
             && current != null
             && !current.restoring()
-            && current.findOriginalUuid().equals(deletion.originalUuid())
+            && restoresDeletedIndex(current, deletion)
         ? deletion.otherKeyTimeFloor()
         : history.keyTimeFloor();
+  }
+
+  /** A deletion below level 4 has left the index's UUID in the state, but not with its name. */
+  private boolean restoresDeletedIndex(IndexMetadata index, Deletion deletion) {
+    if (deletion.originalUuid() != null) {
+      return index.findOriginalUuid().equals(deletion.originalUuid());
+    }
+    IndexMetadata.RestoreSource source = index.restoreSource();
+    return source != null
+        && Stream.of(source.indexUuid(), source.originalUuid())
+            .anyMatch(after.deletedIndices()::containsKey);
   }
 
   private static boolean isOpen(ClusterState state, String name) {

@@ -47,10 +47,13 @@ public record WriteHistory(
   /**
    * The deletion of an index, whose restore must apply the retries of the writes that it lacks.
    *
-   * @param originalUuid that of {@link IndexMetadata#findOriginalUuid}
+   * @param originalUuid that of {@link IndexMetadata#findOriginalUuid}, or null if the index was
+   *     deleted below feature level 4
    * @param otherKeyTimeFloor the name's floor without the keys of this index
    */
-  public record Deletion(UUID originalUuid, long otherKeyTimeFloor) {}
+  public record Deletion(
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UUID originalUuid,
+      long otherKeyTimeFloor) {}
 
   /**
    * A former write index.

@@ -4,6 +4,7 @@ import static io.cedarline.metadata.group.WriteHistoryPlanner.MAX_UNUSED_NAME_CO
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.ClusterStateBuilder;
 import io.cedarline.metadata.state.IndexMetadata;
@@ -11,10 +12,40 @@ import io.cedarline.metadata.state.WriteHistory;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteHistoryPlannerTest {
   private static ClusterState planHistories(ClusterState before, ClusterState after) {
     return new WriteHistoryPlanner(before, after, 1_000_000, false).updateHistories();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, 0", "false, false, 500", "true, true, 500"})
+  void floorFromTheThirdLevelEndsWithTheRestoreOfADeletedIndex(
+      boolean restoresDeletedIndex, boolean wasAlias, long expectedFloor) {
+    UUID deletedUuid = new UUID(1, 1);
+    IndexMetadata deleted =
+        IndexMetadata.create(new IndexDefinition("listings", deletedUuid, 1, 1, "{}", "{}"), 0);
+    ClusterState third =
+        ClusterState.EMPTY.toBuilder()
+            .setFeatureLevel(FeatureLevel.THIRD)
+            .putIndex(deleted)
+            .removeIndex(deleted)
+            .removeShards(deletedUuid)
+            .putWriteHistory("listings", new WriteHistory(List.of(), 500, wasAlias, false, null))
+            .build();
+    ClusterState raised =
+        planHistories(third, third.toBuilder().setFeatureLevel(FeatureLevel.FOURTH).build());
+    UUID sourceUuid = restoresDeletedIndex ? deletedUuid : new UUID(1, 2);
+    IndexMetadata restored =
+        IndexMetadata.create(new IndexDefinition("listings", new UUID(1, 3), 1, 1, "{}", "{}"), 0)
+            .withRestore(false, new IndexMetadata.RestoreSource(sourceUuid, sourceUuid, 0));
+
+    ClusterState opened = planHistories(raised, raised.toBuilder().putIndex(restored).build());
+
+    assertThat(raised.getWriteHistory("listings").keyTimeFloor()).isEqualTo(500);
+    assertThat(opened.getWriteHistory("listings").keyTimeFloor()).isEqualTo(expectedFloor);
   }
 
   @Test
