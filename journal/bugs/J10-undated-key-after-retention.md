@@ -18,3 +18,4 @@ A UUIDv7 escapes the argument, because one watermark stands for all earlier keys
 
 The argument was checked again, also for external versions, and holds. One floor for all forgotten tombstones would need versions that are comparable
 between documents. They are the client's counters for each document, so such a floor would refuse version 1 of every new id. Both cases are stated limits.
+Release 0.5.0 [keeps the tombstones of external versions](suspects-14-stale-version-revives-document.md) instead.

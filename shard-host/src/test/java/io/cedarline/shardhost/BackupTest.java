@@ -3,6 +3,7 @@ package io.cedarline.shardhost;
 import static io.cedarline.shardhost.Mutations.delete;
 import static io.cedarline.shardhost.Mutations.describe;
 import static io.cedarline.shardhost.Mutations.index;
+import static io.cedarline.shardhost.Mutations.setExternalVersion;
 import static io.cedarline.shardhost.Mutations.update;
 import static io.cedarline.shardhost.ShardCluster.INDEX_UUID;
 import static io.cedarline.shardhost.ShardCluster.ROOT;
@@ -13,6 +14,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.sink.FeedId;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
@@ -26,6 +28,7 @@ import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.shard.state.RangePeriod;
+import io.cedarline.shard.state.RetentionClock;
 import io.cedarline.shard.store.ScanPage.Row;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
@@ -33,6 +36,7 @@ import io.cedarline.storage.document.StoreKey;
 import io.cedarline.storage.document.Table;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -118,6 +122,52 @@ class BackupTest {
     exportRemainder(List.of(ROOT), ExportCursor.startAt(ROOT));
     importRows(0);
     target.execute(ROOT, new ShardCommand.FinishImport());
+  }
+
+  @Test
+  void keyTimeBoundCoversRestoredKeysThatAreDatedAfterTheRestore() {
+    long keyMillis = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
+    String latestKey = IdempotencyKey.generate(keyMillis, new SplittableRandom(1)).text();
+    String earlierKey = IdempotencyKey.generate(keyMillis - 1, new SplittableRandom(2)).text();
+    source.write(index("a", earlierKey, "{}"));
+    String response = describe(source.write(index("b", latestKey, "{}")));
+    source.write(index("c", "undated", "{}"));
+
+    restoreSource();
+
+    assertThat(target.nodes.awaitResult(target.getLeader(ROOT).readKeyTimeBound()))
+        .isEqualTo(keyMillis + 1);
+    assertThat(describe(target.write(index("b", latestKey, "{}")))).isEqualTo(response);
+  }
+
+  private List<String> listIdsThatOutlastAYear() {
+    RetentionClock laterClock =
+        new RetentionClock(Duration.ofDays(365).toMillis(), 0, 0, 0, 0, 0, 0);
+    return rows.stream()
+        .filter(row -> row.key().isDocument() && !laterClock.isForgotten(row.key(), row.value()))
+        .map(row -> row.key().getDocumentId())
+        .toList();
+  }
+
+  @Test
+  void tombstoneOfAnExternalVersionIsPermanentFromTheFourthLevel() {
+    source.write(setExternalVersion(delete("earlier", "1"), 9));
+    source
+        .nodes
+        .getNodes()
+        .forEach(node -> node.getRuntime().getFeatureLevel().recordCommitted(FeatureLevel.FOURTH));
+    source.write(setExternalVersion(delete("external", "1"), 9));
+    source.write(index("internal", "1", "{}"));
+    source.write(delete("internal", "2"));
+
+    restoreSource();
+    assertThat(listIdsThatOutlastAYear()).containsExactly("external");
+
+    ExportPage page =
+        target.nodes.awaitResult(target.getLeader(ROOT).exportPage(ExportCursor.startAt(ROOT)));
+    rows.clear();
+    rows.addAll(BackupRows.decode(page.rows(), INDEX_UUID));
+    assertThat(listIdsThatOutlastAYear()).containsExactly("external");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.cedarline.shardhost.write;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.text.Utf8;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.Document;
@@ -414,7 +415,10 @@ final class ClientEntryBuilder {
             request,
             mutation.operation() instanceof Operation.Update update && update.returnsSource(),
             after,
-            before);
+            before,
+            type == EventType.DELETE
+                && mutation.precondition() instanceof Precondition.ExternalVersion
+                && log.getFeatureLevel() >= FeatureLevel.FOURTH);
     records.add(event);
     byteCount += (after == null ? 0L : after.length) + (before == null ? 0 : before.length);
     long sequence = nextSequence++;

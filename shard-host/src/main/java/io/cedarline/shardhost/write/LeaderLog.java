@@ -90,6 +90,10 @@ public final class LeaderLog {
         Math.max(requestedCount, membership.voters().size()), membership.getQuorumSize());
   }
 
+  int getFeatureLevel() {
+    return context.runtime().getFeatureLevel().getCommitted();
+  }
+
   long getPendingByteCount() {
     return pendingByteCount;
   }

@@ -5,6 +5,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.backup.PageExporter;
 import io.cedarline.shard.log.LogRecord;
+import io.cedarline.shard.log.RequestKey;
 import io.cedarline.shard.state.ShardState;
 import io.cedarline.shard.store.ScanPage.Row;
 import io.cedarline.shard.store.StoreChange;
@@ -49,17 +50,32 @@ public final class PageImporter {
       return List.of();
     }
     long ageMillis = state.retention().ageMillis();
-    return rows.stream()
-        .<LogRecord>map(
-            row ->
-                new LogRecord.Restore(new StoreChange(row.key(), resetAge(row.value(), ageMillis))))
-        .toList();
+    long keyTimeBound = state.retention().keyTimeBound();
+    return rows.stream().map(row -> createRecord(row, ageMillis, keyTimeBound)).toList();
+  }
+
+  /**
+   * A {@link LogRecord.KeyOutcome} stores the same value as a {@link LogRecord.Restore}, and also
+   * raises the shard's key time bound, in every release.
+   */
+  private static LogRecord createRecord(Row row, long ageMillis, long keyTimeBound) {
+    if (row.value() instanceof StoredValue.Outcome stored
+        && stored.keyTimeMillis() >= keyTimeBound) {
+      return new LogRecord.KeyOutcome(
+          row.key().toDocumentKey().getDocumentId(),
+          new RequestKey(row.key().toIdempotencyKey(), stored.fingerprint()),
+          stored.outcome());
+    }
+    return new LogRecord.Restore(new StoreChange(row.key(), resetAge(row.value(), ageMillis)));
   }
 
   /** An age belongs to the shard that logged it, so retention starts again. */
   private static StoredValue resetAge(StoredValue value, long ageMillis) {
     return switch (value) {
       case StoredValue.Live _ -> value;
+      case StoredValue.Tombstone tombstone
+          when tombstone.ageMillis() == StoredValue.Tombstone.PERMANENT ->
+          value;
       case StoredValue.Tombstone tombstone ->
           new StoredValue.Tombstone(tombstone.version(), ageMillis, tombstone.expired());
       case StoredValue.Outcome stored ->

@@ -88,6 +88,7 @@ public final class BackupRows {
     TableKey documentKey = isOutcome ? key.toDocumentKey() : key;
     boolean isValid =
         key.table() == (isOutcome ? Table.OUTCOMES : Table.DOCUMENTS)
+            && (!isOutcome || documentKey.toOutcomeKey(key.toIdempotencyKey()).equals(key))
             && documentKey.equals(
                 TableKey.ofDocument(key.key().indexUuid(), documentKey.getDocumentId()));
     if (!isValid) {

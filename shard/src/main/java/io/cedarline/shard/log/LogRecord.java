@@ -30,6 +30,8 @@ public sealed interface LogRecord {
    *
    * @param request present exactly if the origin is {@code CLIENT}
    * @param returnsSource whether the stored outcome includes {@code after}
+   * @param hasPermanentTombstone whether this is a client's delete whose version is never
+   *     forgotten; only from feature level 4
    */
   record DocumentEvent(
       Origin origin,
@@ -39,8 +41,21 @@ public sealed interface LogRecord {
       @Nullable RequestKey request,
       boolean returnsSource,
       byte @Nullable [] after,
-      byte @Nullable [] before)
+      byte @Nullable [] before,
+      boolean hasPermanentTombstone)
       implements EventRecord {
+
+    public DocumentEvent(
+        Origin origin,
+        EventType type,
+        String documentId,
+        long version,
+        @Nullable RequestKey request,
+        boolean returnsSource,
+        byte @Nullable [] after,
+        byte @Nullable [] before) {
+      this(origin, type, documentId, version, request, returnsSource, after, before, false);
+    }
 
     // A compact constructor loses @Nullable on its array parameters in the class file.
     public DocumentEvent(
@@ -51,7 +66,8 @@ public sealed interface LogRecord {
         @Nullable RequestKey request,
         boolean returnsSource,
         byte @Nullable [] after,
-        byte @Nullable [] before) {
+        byte @Nullable [] before,
+        boolean hasPermanentTombstone) {
       boolean typeAllowed =
           switch (origin) {
             case CLIENT -> type != EventType.COPY && type != EventType.MARKER;
@@ -75,6 +91,7 @@ public sealed interface LogRecord {
       this.returnsSource = returnsSource;
       this.after = after;
       this.before = before;
+      this.hasPermanentTombstone = hasPermanentTombstone;
     }
 
     /** Returns an event that restates {@code document}. */

@@ -38,7 +38,8 @@ final class LogRecordCodec {
   static void write(LogRecord record, BinaryWriter output) {
     switch (record) {
       case DocumentEvent event -> {
-        output.writeByte(1).writeByte(event.origin().getCode()).writeByte(event.type().getCode());
+        output.writeByte(event.hasPermanentTombstone() ? 15 : 1);
+        output.writeByte(event.origin().getCode()).writeByte(event.type().getCode());
         output.writeString(event.documentId()).writeVarLong(event.version());
         output.writeNullable(event.request(), RequestKey::write);
         output.writeBoolean(event.returnsSource());
@@ -95,7 +96,7 @@ final class LogRecordCodec {
 
   private static LogRecord readFields(int tag, BinaryReader input) {
     return switch (tag) {
-      case 1 -> readDocumentEvent(input);
+      case 1, 15 -> readDocumentEvent(input, tag == 15);
       case 2 -> new Marker(Origin.fromCode(input.readByte()), input.readBytes());
       case 3 ->
           new KeyOutcome(input.readString(), RequestKey.read(input), WriteOutcome.read(input));
@@ -123,7 +124,8 @@ final class LogRecordCodec {
     };
   }
 
-  private static DocumentEvent readDocumentEvent(BinaryReader input) {
+  private static DocumentEvent readDocumentEvent(
+      BinaryReader input, boolean hasPermanentTombstone) {
     Origin origin = Origin.fromCode(input.readByte());
     EventType type = EventType.fromCode(input.readByte());
     String documentId = input.readString();
@@ -133,6 +135,14 @@ final class LogRecordCodec {
     byte[] after = input.readNullableBytes();
     byte[] before = BeforeImages.read(input, after);
     return new DocumentEvent(
-        origin, type, documentId, version, request, returnsSource, after, before);
+        origin,
+        type,
+        documentId,
+        version,
+        request,
+        returnsSource,
+        after,
+        before,
+        hasPermanentTombstone);
   }
 }

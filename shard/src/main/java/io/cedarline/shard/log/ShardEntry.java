@@ -247,7 +247,9 @@ public record ShardEntry(
   public static StoredValue toStoredValue(DocumentEvent event, long sequence, long ageMillis) {
     byte[] after = event.after();
     return after == null
-        ? new StoredValue.Tombstone(event.version(), ageMillis)
+        ? new StoredValue.Tombstone(
+            event.version(),
+            event.hasPermanentTombstone() ? StoredValue.Tombstone.PERMANENT : ageMillis)
         : new StoredValue.Live(new Document(event.version(), sequence, after));
   }
 

@@ -26,6 +26,9 @@ public sealed interface StoredValue {
    * @param expired whether expiry deleted the document, so that no client assigned {@code version}
    */
   record Tombstone(long version, long ageMillis, boolean expired) implements StoredValue {
+    /** The {@code ageMillis} of a tombstone that is never forgotten. */
+    public static final long PERMANENT = Long.MAX_VALUE;
+
     /** Creates the tombstone of a client's delete. */
     public Tombstone(long version, long ageMillis) {
       this(version, ageMillis, false);

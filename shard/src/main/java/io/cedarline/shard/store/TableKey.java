@@ -61,6 +61,14 @@ public record TableKey(Table table, StoreKey key) {
     return new TableKey(Table.DOCUMENTS, new StoreKey(key.indexUuid(), key.hash(), documentId));
   }
 
+  /** Returns the idempotency key in an outcome's key. */
+  public IdempotencyKey toIdempotencyKey() {
+    BinaryReader suffix = new BinaryReader(key.suffix());
+    byte[] _ = suffix.readBytes();
+    return new IdempotencyKey(
+        suffix.readString(), suffix.readVarInt(), table == Table.GENERATED_OUTCOMES);
+  }
+
   public boolean isDocument() {
     return table == Table.DOCUMENTS;
   }
