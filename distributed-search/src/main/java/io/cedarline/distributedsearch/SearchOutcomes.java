@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the searches that this node coordinated, by index and outcome. Thread-safe. */
 public final class SearchOutcomes {
@@ -54,46 +54,31 @@ public final class SearchOutcomes {
 
   private record Adders(LongAdder successes, LongAdder failures) {
     Counts drainCounts() {
-      // A revoked success may have been drained already.
-      return new Counts(Math.max(0, successes.sumThenReset()), failures.sumThenReset());
+      return new Counts(successes.sumThenReset(), failures.sumThenReset());
     }
   }
 
   private final Map<UUID, Adders> addersByIndex = new ConcurrentHashMap<>();
   private final Adders unattributed = new Adders(new LongAdder(), new LongAdder());
 
-  /** Returns a future that completes as {@code search} does, once that has been counted. */
-  CompletableFuture<SearchResponse> countOutcome(
-      SearchContext context,
-      List<IndexDefinition> indices,
-      CompletableFuture<SearchResponse> search) {
-    return search.whenComplete(
-        (_, failure) -> {
-          if (failure == null) {
-            indices.forEach(index -> getAdders(index.uuid()).successes.increment());
-            unattributed.successes.increment();
-          } else if (isClusterFailure(failure, context.getElapsedTime(), indices.size())) {
-            indices.forEach(this::countFailure);
-          } else if (Failures.hasType(failure, SearchErrors.UNAVAILABLE)
-              && Futures.unwrap(failure).getCause() instanceof FailedIndicesException failed) {
-            indices.stream()
-                .filter(index -> failed.indexNames.contains(index.name()))
-                .forEach(this::countFailure);
-          }
-        });
+  /** Counts a request that has ended. {@code failure} is null if it has succeeded. */
+  void countOutcome(
+      List<IndexDefinition> indices, @Nullable Throwable failure, Duration elapsedTime) {
+    if (failure == null) {
+      indices.forEach(index -> getAdders(index.uuid()).successes.increment());
+      unattributed.successes.increment();
+    } else if (isClusterFailure(failure, elapsedTime, indices.size())) {
+      indices.forEach(this::countFailure);
+    } else if (Failures.hasType(failure, SearchErrors.UNAVAILABLE)
+        && Futures.unwrap(failure).getCause() instanceof FailedIndicesException failed) {
+      indices.stream()
+          .filter(index -> failed.indexNames.contains(index.name()))
+          .forEach(this::countFailure);
+    }
   }
 
   void countFailure(IndexDefinition index) {
     getAdders(index.uuid()).failures.increment();
-  }
-
-  /** Replaces the counted success of a search of {@code indices} with a failure. */
-  void revokeSuccess(List<IndexDefinition> indices) {
-    for (IndexDefinition index : indices) {
-      getAdders(index.uuid()).successes.decrement();
-      countFailure(index);
-    }
-    unattributed.successes.decrement();
   }
 
   void countFailureOfUnknownIndex() {

@@ -33,7 +33,9 @@ import io.cedarline.search.execution.SearchExecutor;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -41,9 +43,21 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Coordinates this node's searches, and serves those of other nodes. Thread-safe. */
 public final class SearchService {
+  /** The searches of one request, and the work that follows them. */
+  @FunctionalInterface
+  public interface Rounds<T> {
+    /**
+     * Runs each round with {@code searcher}, the first one alone. It is called again if an index
+     * changes between the rounds, and must then discard their results.
+     */
+    CompletableFuture<T> runRounds(
+        Function<SearchRequest, CompletableFuture<SearchResponse>> searcher);
+  }
+
   /** The most of the heap that postings and columns take. */
   private static final double RESIDENT_HEAP_SHARE = 0.4;
 
@@ -206,29 +220,75 @@ public final class SearchService {
     return pointsInTime;
   }
 
-  /**
-   * Searches the indices that {@code resolver} selects, or those of the request's point in time,
-   * and counts the results in {@code memory}. The future may complete on an I/O thread.
-   */
+  /** Runs a request of one round. See {@link #runRequest}. */
   public CompletableFuture<SearchResponse> search(
       Function<ClusterState, List<IndexMetadata>> resolver,
       SearchRequest request,
       SearchOptions options,
       MemoryReservation memory) {
+    return runRequest(resolver, request, options, memory, searcher -> searcher.apply(request));
+  }
+
+  /**
+   * Runs {@code rounds} on the indices that {@code resolver} selects, or those of the point in time
+   * of {@code request}, and counts the results in {@code memory}. All rounds read one {@link
+   * RequestScope}, and health counts them as one search. The future may complete on an I/O thread.
+   */
+  public <T> CompletableFuture<T> runRequest(
+      Function<ClusterState, List<IndexMetadata>> resolver,
+      SearchRequest request,
+      SearchOptions options,
+      MemoryReservation memory,
+      Rounds<T> rounds) {
+    return runAttempt(resolver, request, options, memory, rounds, clock.getNanoTime());
+  }
+
+  private <T> CompletableFuture<T> runAttempt(
+      Function<ClusterState, List<IndexMetadata>> resolver,
+      SearchRequest request,
+      SearchOptions options,
+      MemoryReservation memory,
+      Rounds<T> rounds,
+      long startNanos) {
+    RequestScope scope = new RequestScope(resolver, request, epochs);
+    CompletableFuture<T> attempt =
+        CompletableFuture.completedFuture(scope)
+            .thenCompose(_ -> rounds.runRounds(round -> runRound(scope, round, options, memory)));
+    return attempt
+        .handle(
+            (_, failure) -> {
+              Duration elapsedTime = Duration.ofNanos(clock.getNanoTime() - startNanos);
+              if (failure != null
+                  && scope.isOutdated()
+                  && elapsedTime.compareTo(request.timeout()) < 0) {
+                return runAttempt(resolver, request, options, memory, rounds, startNanos);
+              }
+              outcomes.countOutcome(
+                  Objects.requireNonNullElseGet(
+                      scope.findIndices(), () -> findIndices(resolver, request.pointInTime())),
+                  failure,
+                  elapsedTime);
+              return attempt;
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<SearchResponse> runRound(
+      RequestScope scope, SearchRequest round, SearchOptions options, MemoryReservation memory) {
     return runSearch(
-        request,
-        options,
-        memory,
-        clock.getNanoTime(),
-        () -> {
-          if (request.pointInTime() == null) {
-            countRefusal(resolver);
-          }
-        },
-        context -> {
-          counters.add(NodeCounter.SEARCHES, 1);
-          return resolveAndSearch(resolver, context);
-        });
+            round,
+            options,
+            memory,
+            clock.getNanoTime(),
+            context -> {
+              counters.add(NodeCounter.SEARCHES, 1);
+              return resolveAndSearch(scope, context);
+            })
+        .thenApply(
+            response -> {
+              scope.pinSelection();
+              return response;
+            });
   }
 
   /**
@@ -249,35 +309,19 @@ public final class SearchService {
 
   /** Health must see the searches that are refused before their indices are resolved. */
   public void countRefusal(Function<ClusterState, List<IndexMetadata>> resolver) {
-    findIndices(resolver).forEach(outcomes::countFailure);
+    findIndices(resolver, null).forEach(outcomes::countFailure);
   }
 
-  /**
-   * Calls {@code renderer} after a successful {@link #search} with the same {@code resolver} and
-   * {@code request}. If it is refused for overload, that search counts as a failure.
-   */
-  public <T> T renderResponse(
+  private List<IndexDefinition> findIndices(
       Function<ClusterState, List<IndexMetadata>> resolver,
-      SearchRequest request,
-      Supplier<T> renderer) {
+      @Nullable PointInTimeReference pointInTime) {
     try {
-      return renderer.get();
-    } catch (CedarlineException e) {
-      if (e.getType().equals(ErrorType.REJECTED)) {
-        PointInTimeReference pointInTime = request.pointInTime();
-        outcomes.revokeSuccess(
-            findIndices(
-                pointInTime == null
-                    ? resolver
-                    : PointInTimeId.decode(pointInTime.id())::resolveIndices));
-      }
-      throw e;
-    }
-  }
-
-  private List<IndexDefinition> findIndices(Function<ClusterState, List<IndexMetadata>> resolver) {
-    try {
-      return resolver.apply(metadata.getState()).stream().map(IndexMetadata::definition).toList();
+      ClusterState state = metadata.getState();
+      List<IndexMetadata> indices =
+          pointInTime == null
+              ? resolver.apply(state)
+              : PointInTimeId.decode(pointInTime.id()).resolveIndices(state);
+      return indices.stream().map(IndexMetadata::definition).toList();
     } catch (CedarlineException _) {
       // The search names no existing index.
       return List.of();
@@ -301,7 +345,6 @@ public final class SearchService {
             new SearchOptions(null, false, true, cancelled.watch(forwarded.searchId())),
             memory,
             startNanos,
-            () -> {},
             context -> {
               memory.reserve(JsonMemory.estimateTreeBytes(forwarded.search().json()));
               return dispatcher.serveSearch(
@@ -318,7 +361,6 @@ public final class SearchService {
       SearchOptions options,
       MemoryReservation memory,
       long startNanos,
-      Runnable refusalListener,
       Function<SearchContext, CompletableFuture<T>> search) {
     long searchId = lastSearchId.incrementAndGet();
     // It validates the preference. assignSelector replaces it once the indices are known.
@@ -328,7 +370,6 @@ public final class SearchService {
     CedarlineException refusal = permits.acquirePermit();
     if (refusal != null) {
       counters.add(NodeCounter.SEARCHES_SHED, 1);
-      refusalListener.run();
       return CompletableFuture.failedFuture(refusal);
     }
 
@@ -362,31 +403,30 @@ public final class SearchService {
             });
   }
 
-  /** Starts again after a rollover or deletion, so that one search reads one generation. */
+  /** Starts again after a rollover or deletion, so that one round reads one generation. */
   private CompletableFuture<SearchResponse> resolveAndSearch(
-      Function<ClusterState, List<IndexMetadata>> resolver, SearchContext context) {
+      RequestScope scope, SearchContext context) {
     PointInTimeReference pointInTime = context.request().pointInTime();
     // A pinned view has no lease, so its node may have missed a fence.
     CompletableFuture<Resolved<List<IndexMetadata>>> resolution =
         pointInTime == null
-            ? metadata.resolveWithState(resolver)
+            ? metadata.resolveWithState(scope.getResolver())
             : fences.resolveForRead(
                 PointInTimeId.decode(pointInTime.id())::resolveIndices, IndexMetadata::getUuids);
     return resolution
         .thenCompose(
             resolved ->
                 searchOrCatchUp(
-                    context.withStateVersion(resolved.state().version()), resolved.value()))
+                    scope, context.withStateVersion(resolved.state().version()), resolved.value()))
         .exceptionallyCompose(
             failure -> {
               if (!(Futures.unwrap(failure) instanceof CedarlineException error)
                   || !error.getType().equals(SearchErrors.INDEX_CHANGED)
+                  || scope.isOutdated()
                   || context.getRemainingTime().isZero()) {
                 return CompletableFuture.failedFuture(failure);
               }
-              return context
-                  .waitBeforeRetry()
-                  .thenCompose(_ -> resolveAndSearch(resolver, context));
+              return context.waitBeforeRetry().thenCompose(_ -> resolveAndSearch(scope, context));
             });
   }
 
@@ -395,11 +435,12 @@ public final class SearchService {
    * here.
    */
   private CompletableFuture<SearchResponse> searchOrCatchUp(
-      SearchContext context, List<IndexMetadata> indices) {
+      RequestScope scope, SearchContext context, List<IndexMetadata> indices) {
     return epochRecovery
         .awaitRecovery(context.getRemainingTime())
         .thenApply(_ -> indices.stream().map(IndexMetadata::definition).toList())
-        .thenCompose(definitions -> searchIndices(assignEpochs(context, definitions), definitions))
+        .thenCompose(
+            definitions -> searchIndices(assignEpochs(scope, context, definitions), definitions))
         .exceptionallyCompose(
             failure -> {
               if (!Failures.hasType(failure, ErrorType.STALE_METADATA)) {
@@ -442,9 +483,10 @@ public final class SearchService {
             });
   }
 
-  private SearchContext assignEpochs(SearchContext context, List<IndexDefinition> indices) {
+  private SearchContext assignEpochs(
+      RequestScope scope, SearchContext context, List<IndexDefinition> indices) {
     return assignSelector(
-        context.withRequest(epochs.assignEpochs(context.request(), indices)), indices);
+        context.withRequest(scope.assignEpochs(context.request(), indices)), indices);
   }
 
   private SearchContext assignSelector(SearchContext context, List<IndexDefinition> indices) {
@@ -476,8 +518,7 @@ public final class SearchService {
       checkResultWindow(index, settings.getMaxResultWindow(), request);
       usesCache &= settings.isRequestCacheEnabled();
     }
-    return outcomes
-        .countOutcome(context, indices, reserveAndDispatch(context, indices, usesCache))
+    return reserveAndDispatch(context, indices, usesCache)
         .thenApply(
             response -> {
               recentSearches.recordSearch(context, indices);
@@ -487,12 +528,8 @@ public final class SearchService {
 
   private CompletableFuture<SearchResponse> reserveAndDispatch(
       SearchContext context, List<IndexDefinition> indices, boolean usesCache) {
-    try {
-      // A search that joins an equal one needs this memory too, and is shed like any other.
-      context.memory().reserve(SearchOperation.estimateByteCount(context.request()));
-    } catch (CedarlineException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    // A search that joins an equal one needs this memory too, and is shed like any other.
+    context.memory().reserve(SearchOperation.estimateByteCount(context.request()));
     return StaleFallback.runSearch(
         context, indices, () -> dispatcher.dispatchSearch(context, indices, usesCache));
   }

@@ -37,10 +37,15 @@ public final class ReadReservation implements MemoryReservation {
     return reservedBytes;
   }
 
+  /** Returns the bytes to the server, for a read that starts again. */
+  public synchronized void resetBytes() {
+    budget.release(reservedBytes);
+    reservedBytes = 0;
+  }
+
   /** Returns the bytes to the server. Later reservations fail. */
   public synchronized void release() {
     released = true;
-    budget.release(reservedBytes);
-    reservedBytes = 0;
+    resetBytes();
   }
 }

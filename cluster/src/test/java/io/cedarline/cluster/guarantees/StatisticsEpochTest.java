@@ -17,6 +17,7 @@ import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.metadata.state.ShardRoute;
 import io.cedarline.metadata.state.Task;
+import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.statistics.StatisticsEpoch;
 import java.time.Duration;
@@ -86,6 +87,10 @@ class StatisticsEpochTest {
   private SearchResponse runSearch(ClusterNode node, String body, SearchOptions options) {
     SearchRequest request =
         SearchRequest.parse(SimulatedCluster.parseJson(("{" + body + "}").replace('\'', '"')), 0);
+    return runSearch(node, request, options);
+  }
+
+  private SearchResponse runSearch(ClusterNode node, SearchRequest request, SearchOptions options) {
     return cluster.await(
         node.getSearch()
             .search(
@@ -165,6 +170,27 @@ class StatisticsEpochTest {
     assertThat(fetchScoresOfManyQueries(5)).isEqualTo(mixedScores);
     cluster.await(cluster.getProcess(0).getSearch().getEpochPublisher().beginEpoch(getIndex()));
     assertThat(fetchScoresOfManyQueries(0)).doesNotContainAnyElementsOf(oldScores);
+  }
+
+  @Test
+  void aQueryHasOneEpochWithAndWithoutInternalOptions() {
+    createIndex("2h");
+    writeDocuments(0, 50);
+    awaitEpochId();
+    writeDocuments(50, 55);
+    setInterval("8s");
+    awaitEpochId();
+    setInterval("3h");
+
+    for (int boost = 1; boost <= 12; boost++) {
+      String body =
+          "{\"query\":{\"match\":{\"title\":{\"query\":\"oak\",\"boost\":%d}}}}".formatted(boost);
+      SearchRequest plain = SearchRequest.parse(SimulatedCluster.parseJson(body), 0);
+      ClusterNode node = cluster.getProcess(0);
+      SearchRequest derived = plain.withInternalOptions(InternalOptions.NONE);
+      assertThat(runSearch(node, derived, SearchOptions.DEFAULT).maxScore())
+          .isEqualTo(runSearch(node, plain, SearchOptions.DEFAULT).maxScore());
+    }
   }
 
   @Test

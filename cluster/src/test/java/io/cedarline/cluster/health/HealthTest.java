@@ -227,16 +227,22 @@ class HealthTest {
         };
     for (int i = 0; i < 20; i++) {
       CompletableFuture<?> response =
-          searches
-              .search(resolver, request, SearchOptions.DEFAULT, memory)
-              .thenApply(
-                  _ ->
-                      searches.renderResponse(
-                          resolver,
-                          request,
-                          () -> {
-                            throw refusal;
-                          }));
+          searches.runRequest(
+              resolver,
+              request,
+              SearchOptions.DEFAULT,
+              memory,
+              searcher -> {
+                // More than ten rounds succeed for each refusal, as with [collapse].
+                CompletableFuture<?> rounds = searcher.apply(request);
+                for (int round = 0; round < 10; round++) {
+                  rounds = rounds.thenCompose(_ -> searcher.apply(request));
+                }
+                return rounds.thenRun(
+                    () -> {
+                      throw refusal;
+                    });
+              });
       cluster.getScheduler().runUntil(response::isDone);
       assertThat(response.exceptionNow()).isSameAs(refusal);
     }

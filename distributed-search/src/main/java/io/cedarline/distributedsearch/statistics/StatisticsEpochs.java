@@ -181,8 +181,10 @@ public final class StatisticsEpochs {
         .thenRun(() -> transitions.put(state.oldEpoch.index, transition));
   }
 
-  /** Returns {@code request} with the epochs of {@code indices}. A point in time has its own. */
-  public SearchRequest assignEpochs(SearchRequest request, List<IndexDefinition> indices) {
+  /**
+   * Returns the epochs for all rounds of the client's {@code request}. A point in time has its own.
+   */
+  public Map<UUID, Long> chooseEpochIds(SearchRequest request, List<IndexDefinition> indices) {
     Map<UUID, Long> epochIds = new TreeMap<>();
     for (IndexDefinition index : indices) {
       StatisticsEpoch epoch = findEpoch(index);
@@ -190,16 +192,12 @@ public final class StatisticsEpochs {
         epochIds.put(index.uuid(), chooseEpochId(request, index, epoch.getId()));
       }
     }
-    return request.withStatisticsEpochIds(epochIds);
+    return epochIds;
   }
 
-  /** The rounds of one search have different queries, so those move to a new epoch at once. */
   private long chooseEpochId(SearchRequest request, IndexDefinition index, long activeId) {
     Transition transition = transitions.get(GenerationId.of(index));
-    if (transition == null
-        || transition.newId != activeId
-        || request.hasInternalOptions()
-        || request.collapse() != null) {
+    if (transition == null || transition.newId != activeId) {
       return activeId;
     }
     double durationMillis =

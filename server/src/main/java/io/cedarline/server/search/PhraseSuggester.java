@@ -69,6 +69,8 @@ final class PhraseSuggester implements Suggester {
   @Override
   public CompletableFuture<SearchResponse> runSearches(
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher, StepExecutor executor) {
+    responses.clear();
+    results.clear();
     return fetchCounts(corrector.getCandidateRequest(), searcher, executor)
         .thenCompose(candidates -> rankCorrections(candidates, searcher, executor))
         .thenCompose(corrections -> collectOptions(corrections.iterator(), searcher))

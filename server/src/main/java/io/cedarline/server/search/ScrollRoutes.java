@@ -12,6 +12,7 @@ import io.cedarline.common.security.Role;
 import io.cedarline.distributedsearch.PointInTimeId;
 import io.cedarline.distributedsearch.PointInTimeService;
 import io.cedarline.distributedsearch.SearchOptions;
+import io.cedarline.distributedsearch.SearchResponse;
 import io.cedarline.distributedsearch.SearchService;
 import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestRequest;
@@ -26,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Starts, continues and clears scrolls. */
 final class ScrollRoutes {
@@ -151,27 +153,24 @@ final class ScrollRoutes {
     ScrollPage page = new ScrollPage(id, keepAlive);
     ResponseRenderer renderer =
         new ResponseRenderer(searches.getMemoryPool(), request.openReadReservation());
-    return new AggregationRounds(
-            searches,
-            renderer,
-            search ->
-                searches.search(
-                    _ -> List.of(), search, SearchOptions.DEFAULT, renderer.reservation()))
-        .runSearch(page.getRequest())
-        .thenCompose(
-            response ->
-                searches.finishSearch(
-                    page.getRequest(),
-                    () -> {
-                      ScrollId next = page.createNextId(response, nextKind);
-                      return new Page(
-                          searches.renderResponse(
-                              _ -> List.of(),
-                              page.getRequest(),
-                              () -> page.render(response, next, format, renderer)),
-                          next,
-                          response.hits().isEmpty());
-                    }));
+    Function<SearchResponse, Page> pageRenderer =
+        response -> {
+          ScrollId next = page.createNextId(response, nextKind);
+          return new Page(
+              page.render(response, next, format, renderer), next, response.hits().isEmpty());
+        };
+    return searches.runRequest(
+        _ -> List.of(),
+        page.getRequest(),
+        SearchOptions.DEFAULT,
+        renderer.reservation(),
+        searcher ->
+            new AggregationRounds(searches, renderer, searcher)
+                .runSearch(page.getRequest())
+                .thenCompose(
+                    response ->
+                        searches.finishSearch(
+                            page.getRequest(), () -> pageRenderer.apply(response))));
   }
 
   private CompletableFuture<RestResponse> handleClear(RestRequest request) {

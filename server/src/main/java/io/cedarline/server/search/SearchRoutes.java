@@ -146,7 +146,6 @@ public final class SearchRoutes {
         .start();
   }
 
-  /** Reducing aggregations can take long, so it stays off the threads that serve connections. */
   private CompletableFuture<RestResponse> execute(
       RestRequest request,
       SearchCall call,
@@ -157,33 +156,49 @@ public final class SearchRoutes {
       PointInTimeId.decode(pointInTime.id()).checkAccess(request.getPrincipal());
     }
     ResponseRenderer responses = new ResponseRenderer(searches.getMemoryPool(), memory);
-    Function<SearchResponse, RestResponse> renderer =
-        response ->
-            searches.renderResponse(
-                call.indices().createOpenLookup(),
-                call.request(),
-                () -> responses.renderObject(fields.apply(response)));
-    AggregationRounds rounds =
-        new AggregationRounds(
-            searches,
-            responses,
-            search ->
-                searches.search(call.indices().createOpenLookup(), search, call.options(), memory));
-    CompletableFuture<SearchResponse> result =
-        call.suggestions()
-            .runWithSearch(
-                call.request(),
-                searches.getFeatureLevel(),
-                new SearchThreadExecutor(searches, call.request()),
-                outer ->
-                    RankingRounds.runSearch(
-                        outer,
-                        searches.getFeatureLevel(),
-                        memory,
-                        search -> CollapseExpansion.search(search, responses, rounds::runSearch)));
-    if (call.request().aggregations() != null) {
+    return searches.runRequest(
+        call.indices().createOpenLookup(),
+        call.request(),
+        call.options(),
+        memory,
+        searcher -> {
+          // The results of an earlier attempt are discarded.
+          memory.resetBytes();
+          return renderResult(
+              request,
+              call.request(),
+              runRounds(call, responses, searcher),
+              response -> responses.renderObject(fields.apply(response)));
+        });
+  }
+
+  private CompletableFuture<SearchResponse> runRounds(
+      SearchCall call,
+      ResponseRenderer responses,
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+    AggregationRounds rounds = new AggregationRounds(searches, responses, searcher);
+    return call.suggestions()
+        .runWithSearch(
+            call.request(),
+            searches.getFeatureLevel(),
+            new SearchThreadExecutor(searches, call.request()),
+            outer ->
+                RankingRounds.runSearch(
+                    outer,
+                    searches.getFeatureLevel(),
+                    responses.reservation(),
+                    search -> CollapseExpansion.search(search, responses, rounds::runSearch)));
+  }
+
+  /** Reducing aggregations can take long, so it stays off the threads that serve connections. */
+  private CompletableFuture<RestResponse> renderResult(
+      RestRequest request,
+      SearchRequest search,
+      CompletableFuture<SearchResponse> result,
+      Function<SearchResponse, RestResponse> renderer) {
+    if (search.aggregations() != null) {
       return result.thenCompose(
-          response -> searches.finishSearch(call.request(), () -> renderer.apply(response)));
+          response -> searches.finishSearch(search, () -> renderer.apply(response)));
     }
     return result.isDone()
         ? result.thenApply(renderer)

@@ -71,7 +71,7 @@ final class Suggestions {
 
   /**
    * Runs the suggesters, and then {@code request}. As in OpenSearch, a search with suggestions but
-   * without a query or aggregations has no hits.
+   * without a query or aggregations has no hits. Each call discards the results of earlier ones.
    */
   CompletableFuture<SearchResponse> runWithSearch(
       SearchRequest request,
@@ -84,6 +84,7 @@ final class Suggestions {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT, "[suggest] requires feature level " + FeatureLevel.THIRD);
     }
+    responses.clear();
     CompletableFuture<Void> steps = CompletableFuture.completedFuture(null);
     for (Suggester suggester : suggesters.values()) {
       steps =
