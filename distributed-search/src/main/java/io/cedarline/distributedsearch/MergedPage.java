@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import io.cedarline.distributedsearch.NodeAnswer.Candidate;
 import io.cedarline.search.execution.Hit;
 import io.cedarline.search.request.SearchRequest;
+import io.cedarline.search.sort.SortClause;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -12,14 +13,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hits of a page, merged from the answers of all nodes.
  *
+ * @param successor the first candidate after the page, if an answer has one
  * @param exhaustedAnswers the truncated answers that ran out before the end of the page, in that
  *     order. The page is exact only if there is none.
  */
-record MergedPage(List<Candidate> hits, List<NodeAnswer> exhaustedAnswers) {
+record MergedPage(
+    List<Candidate> hits, @Nullable Candidate successor, List<NodeAnswer> exhaustedAnswers) {
   /** Each answer is in order, so only the hits up to the end of the page are compared. */
   static MergedPage merge(SearchRequest request, List<NodeAnswer> answers) {
     Comparator<Hit> hitOrder = Hit.createComparator(request.sort());
@@ -48,7 +52,14 @@ record MergedPage(List<Candidate> hits, List<NodeAnswer> exhaustedAnswers) {
       }
     }
     return new MergedPage(
-        best.subList(Math.min(request.from(), best.size()), best.size()), exhausted);
+        best.subList(Math.min(request.from(), best.size()), best.size()), heads.peek(), exhausted);
+  }
+
+  /** Returns whether the hit at {@code index} precedes a document of another index that ties. */
+  boolean tiesWithNext(int index, List<SortClause> sort) {
+    Candidate next = index + 1 < hits.size() ? hits.get(index + 1) : successor;
+    return next != null
+        && Hit.createComparator(sort).compare(hits.get(index).getHit(), next.getHit()) == 0;
   }
 
   /** A whole number is one key, whatever the type of its field in each index. */

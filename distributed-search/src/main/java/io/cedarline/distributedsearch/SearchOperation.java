@@ -13,6 +13,7 @@ import io.cedarline.distributedsearch.SearchMessages.FetchRequest;
 import io.cedarline.search.execution.QueryResult;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
+import io.cedarline.search.sort.SortClause;
 import io.cedarline.shard.DocumentRead;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,7 +122,7 @@ final class SearchOperation {
           coverage.answers().stream().mapToLong(NodeAnswer::getCacheLifetimeNanos).min().orElse(0);
       return CompletableFuture.completedFuture(
           new ResultCache.Result(
-              createResponse(coverage, page),
+              createResponse(coverage, merged),
               context.startNanos() + lifetimeNanos,
               coverage.answers().stream().mapToLong(NodeAnswer::getQueueNanos).max().orElse(0),
               coverage.answers()));
@@ -265,7 +266,7 @@ final class SearchOperation {
         .anyMatch(route -> route.membership().hasSeveralCopies());
   }
 
-  private SearchResponse createResponse(Coverage coverage, List<Candidate> page) {
+  private SearchResponse createResponse(Coverage coverage, MergedPage page) {
     long matchCount = 0;
     Staleness staleness = Staleness.NONE;
     float maxScore = Float.NaN;
@@ -285,21 +286,12 @@ final class SearchOperation {
       }
     }
     long excessBytes = -(long) HIT_BYTES * request.getTopHitCount();
-    for (Candidate candidate : page) {
+    for (Candidate candidate : page.hits()) {
       excessBytes += candidate.getHit().estimateHeapBytes();
     }
     if (excessBytes > 0) {
       context.memory().reserve(excessBytes);
     }
-    List<SearchResponse.FetchedHit> hits =
-        page.stream()
-            .map(
-                candidate ->
-                    new SearchResponse.FetchedHit(
-                        candidate.answer().getIndex().name(),
-                        candidate.getHit(),
-                        candidate.findDocument()))
-            .toList();
     return new SearchResponse(
         context.getElapsedTime().toMillis(),
         isTimedOut(coverage),
@@ -308,7 +300,33 @@ final class SearchOperation {
         staleness,
         matchCount,
         maxScore,
-        hits,
+        createHits(page),
         aggregations);
+  }
+
+  /**
+   * The order {@code _doc} is unique only within an index. A hit that ties with the next gets the
+   * name of its index as a further sort value, so that {@code search_after} can resume between
+   * them.
+   */
+  private List<SearchResponse.FetchedHit> createHits(MergedPage page) {
+    boolean breaksTies =
+        indices.size() > 1
+            && request.collapse() == null
+            && SortClause.hasDocumentOrder(request.sort())
+            && context.metadata().getState().featureLevel() >= FeatureLevel.FOURTH;
+    List<SearchResponse.FetchedHit> hits = new ArrayList<>(page.hits().size());
+    for (int i = 0; i < page.hits().size(); i++) {
+      Candidate candidate = page.hits().get(i);
+      String indexName = candidate.answer().getIndex().name();
+      hits.add(
+          new SearchResponse.FetchedHit(
+              indexName,
+              breaksTies && page.tiesWithNext(i, request.sort())
+                  ? candidate.getHit().withTieBreaker(indexName)
+                  : candidate.getHit(),
+              candidate.findDocument()));
+    }
+    return hits;
   }
 }

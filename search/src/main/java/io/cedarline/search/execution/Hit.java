@@ -2,11 +2,13 @@ package io.cedarline.search.execution;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.FloatNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.search.sort.SortClause;
 import io.cedarline.search.sort.SortPosition;
 import io.cedarline.search.sort.SortValues;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,13 @@ public record Hit(
         targetIndex,
         document,
         collapseKey);
+  }
+
+  /** Returns this hit with {@code indexName} as a further sort value, which breaks a tie. */
+  public Hit withTieBreaker(String indexName) {
+    List<JsonNode> values = new ArrayList<>(sortValues);
+    values.add(TextNode.valueOf(indexName));
+    return new Hit(id, routingHash, score, values, targetIndex, document, collapseKey);
   }
 
   Hit withTargetIndex(int newIndex) {

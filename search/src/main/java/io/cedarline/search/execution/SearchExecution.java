@@ -114,7 +114,10 @@ final class SearchExecution {
     FieldDoc after =
         request.searchAfter().isEmpty()
             ? null
-            : sort.createPositionAfter(request.searchAfter(), request.hasExactSearchAfter());
+            : sort.createPositionAfter(
+                request.searchAfter(),
+                request.hasExactSearchAfter(),
+                context.schema().getDefinition().name());
 
     Aggregations aggregations = includesAggregations ? request.aggregations() : null;
     Aggregated aggregated = aggregations == null ? null : aggregate(aggregations, query);

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param queryHash equal for requests whose {@code query} is equal, on every node
  * @param clockPeriodMillis the result depends on {@code nowMillis} only through its quotient by
  *     this
- * @param searchAfter empty, or one value for each element of {@code sort}
+ * @param searchAfter empty, or one value for each element of {@code sort}. If that has {@code
+ *     _doc}, the name of an index may follow.
  * @param hasExactSearchAfter whether a number of {@code searchAfter} keeps its value, instead of
  *     being rounded to the type of its field. It is no part of {@code json}.
  * @param totalHitsLimit up to how many matches are counted exactly, or {@link #NO_TOTAL_HITS}

@@ -144,7 +144,11 @@ final class SearchRequestParser {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT, "[search_after] requires a [sort] on at least one field");
     }
-    if (values.size() != sort.size()) {
+    boolean namesIndex =
+        values.size() == sort.size() + 1
+            && values.get(sort.size()).isTextual()
+            && SortClause.hasDocumentOrder(sort);
+    if (values.size() != sort.size() && !namesIndex) {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT,
           "[search_after] has %d values, but [sort] has %d".formatted(values.size(), sort.size()));

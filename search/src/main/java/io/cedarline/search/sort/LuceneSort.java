@@ -100,11 +100,16 @@ public final class LuceneSort {
    *
    * @param isExact whether a number that its field cannot represent ties with no document. The
    *     position is then before or after all that have the rounded number, whatever the later keys.
+   * @param indexName if {@code searchAfter} ends with the name of an earlier index, the position is
+   *     before the document that has those values
    */
-  public FieldDoc createPositionAfter(List<JsonNode> searchAfter, boolean isExact) {
+  public FieldDoc createPositionAfter(
+      List<JsonNode> searchAfter, boolean isExact, String indexName) {
     @Nullable Object[] values = new Object[keys.size() + 2];
     boolean isRounded = false;
-    boolean includesTies = false;
+    boolean includesTies =
+        searchAfter.size() > clauses.size()
+            && indexName.compareTo(searchAfter.getLast().textValue()) > 0;
     for (int i = 0; i < keys.size(); i++) {
       SortKey key = keys.get(i);
       boolean descending = clauses.get(clauseIndexes.get(i)).descending();
@@ -114,7 +119,9 @@ public final class LuceneSort {
       } else {
         values[i] = parsed.value();
         isRounded = isExact && parsed.roundingSign() != 0;
-        includesTies = isRounded && (parsed.roundingSign() < 0) == descending;
+        if (isRounded) {
+          includesTies = (parsed.roundingSign() < 0) == descending;
+        }
       }
     }
     values[keys.size()] = includesTies ? Long.MIN_VALUE : Long.MAX_VALUE;

@@ -15,6 +15,10 @@ public sealed interface SortClause {
 
   boolean descending();
 
+  static boolean hasDocumentOrder(List<SortClause> sort) {
+    return sort.stream().anyMatch(DocumentOrder.class::isInstance);
+  }
+
   record Score(boolean descending) implements SortClause {}
 
   record Id(boolean descending) implements SortClause {}
