@@ -3,6 +3,7 @@
 Found by a model tester of the fixes since 0.4.0, on real processes.
 
 - **Symptom.** The document and the suggestion both have `Furniture`, and no option is found. OpenSearch was not run, and may do the same.
-- **Cause**, read in the code. Since 0fb5168d, `DocumentFields.computeContexts` normalises contexts, but only at indexing.
-- **Fix.** None was tried.
-- **Test.** `search/context_misses_value_of_its_document.py` is expected to fail.
+- **Cause.** From `analysis_version` 3, contexts were normalized at indexing but not in a suggestion.
+- **Fix.** A suggestion looks for the normalized value too. It keeps the value as sent, because the `contexts` inside a completion value are indexed unchanged.
+- **Test.** `CompletionTest.aContextIsNormalizedFromAnalysisVersion3` and `search/context_misses_value_of_its_document.py`.
+- **Cost.** A second lookup for each context that the normalizer changes.

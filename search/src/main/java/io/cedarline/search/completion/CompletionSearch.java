@@ -6,11 +6,14 @@ import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.mapping.CompletionFieldType;
+import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.parse.TermPatterns;
 import io.cedarline.search.query.QueryLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.ScoreMode;
@@ -66,9 +69,10 @@ public final class CompletionSearch {
                   Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
     }
     BestCompletions best = new BestCompletions(options.size(), options.skipsDuplicates());
-    for (int i = 0; i < Math.max(1, options.contexts().size()); i++) {
-      CompletionOptions.Context category =
-          options.contexts().isEmpty() ? null : options.contexts().get(i);
+    List<CompletionOptions.Context> categories =
+        addNormalizedContexts(context.schema(), field, options.contexts());
+    for (int i = 0; i < Math.max(1, categories.size()); i++) {
+      CompletionOptions.Context category = categories.isEmpty() ? null : categories.get(i);
       CompletionPattern pattern =
           new CompletionPattern(query, input, fuzzy == null ? null : exact, category);
       // Lucene lists all start paths on the heap, and these patterns can have one for each term.
@@ -79,6 +83,21 @@ public final class CompletionSearch {
       }
     }
     return best.toList();
+  }
+
+  /** A value also matches as it is, because the contexts inside a completion are not normalized. */
+  private static List<CompletionOptions.Context> addNormalizedContexts(
+      IndexSchema schema, CompletionFieldType field, List<CompletionOptions.Context> contexts) {
+    Set<CompletionOptions.Context> all = new LinkedHashSet<>(contexts);
+    for (CompletionOptions.Context context : contexts) {
+      String value =
+          CompletionFieldType.normalizeContext(
+              schema, field.getContextPath(context.name()), context.value());
+      all.add(
+          new CompletionOptions.Context(
+              context.name(), value, context.boost(), context.isPrefix()));
+    }
+    return List.copyOf(all);
   }
 
   private static void checkContexts(

@@ -94,6 +94,19 @@ public final class CompletionFieldType extends OpaqueFieldType {
     return contextPaths.keySet();
   }
 
+  /** Returns the field that supplies values of the context {@code name}, or an empty string. */
+  public String getContextPath(String name) {
+    return contextPaths.getOrDefault(name, "");
+  }
+
+  /** Returns the context that {@code value} of the field {@code path} is indexed as. */
+  public static String normalizeContext(IndexSchema schema, String path, String value) {
+    return schema.getSettings().getAnalysisVersion() >= 3
+            && schema.findField(path) instanceof KeywordFieldType keyword
+        ? keyword.normalize(value).utf8ToString()
+        : value;
+  }
+
   Collection<String> getContextPaths() {
     return contextPaths.values();
   }

@@ -61,10 +61,9 @@ final class DocumentFields {
         schema
             .readStrings(Objects.requireNonNull(source).source(), Set.of(field))
             .getOrDefault(field, List.of());
-    return schema.getSettings().getAnalysisVersion() >= 3
-            && schema.findField(field) instanceof KeywordFieldType keyword
-        ? values.stream().map(value -> keyword.normalize(value).utf8ToString()).toList()
-        : values;
+    return values.stream()
+        .map(value -> CompletionFieldType.normalizeContext(schema, field, value))
+        .toList();
   }
 
   /** Returns the budget of keywords with a normalizer, which long text cannot use up. */

@@ -211,7 +211,7 @@ class CompletionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, Home, home", "3, home, Home"})
+  @CsvSource({"2, Home, home", "2, Home, HOME", "3, home, Hom", "3, Home, Hom", "3, HOME, house"})
   void aContextIsNormalizedFromAnalysisVersion3(int version, String context, String otherContext) {
     IndexSchema schema =
         TestSchemas.createSchema(
@@ -223,8 +223,11 @@ class CompletionTest {
     String suggestion = "{'prefix':'la','completion':{'field':'scoped','contexts':{'c':'%s'}}}";
     try (TestShards shards = new TestShards(directory, schema, 1)) {
       shards.upsert("1", TestSchemas.parseJson("{'shop':'Home','scoped':'lamp'}"));
+      shards.upsert(
+          "2", TestSchemas.parseJson("{'scoped':{'input':'ladder','contexts':{'c':'Shed'}}}"));
       shards.refresh();
 
+      assertThat(findCompletions(shards, suggestion.formatted("Shed"))).containsExactly("ladder=1");
       assertThat(findCompletions(shards, suggestion.formatted(context))).containsExactly("lamp=1");
       assertThat(findCompletions(shards, suggestion.formatted(otherContext))).isEmpty();
     }
