@@ -14,6 +14,7 @@ import io.cedarline.search.parse.DecimalFormats;
 import java.text.DecimalFormat;
 import java.time.ZoneId;
 import java.util.Locale;
+import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -51,14 +52,16 @@ final class ValueFormat {
     if (pattern != null && field != null && !isDate && !isNumber) {
       throw createError("field [" + options.field() + "] does not support [format]");
     }
-    dateFormat = isDate ? createDateFormat(pattern) : null;
+    dateFormat =
+        isDate ? createDateFormat(pattern, field == null ? null : field.datePattern()) : null;
     decimalFormat = isNumber && pattern != null ? DecimalFormats.create(pattern) : null;
   }
 
-  private static DateFormat createDateFormat(@Nullable String pattern) {
+  private static DateFormat createDateFormat(
+      @Nullable String pattern, @Nullable String fieldPattern) {
     return pattern == null || pattern.equals(DateFormat.DEFAULT.getPattern())
         ? DateFormat.DEFAULT
-        : DateFormat.of(pattern);
+        : DateFormat.ofRequest(pattern, Objects.requireNonNullElse(fieldPattern, ""));
   }
 
   ValueKind getKind() {

@@ -9,6 +9,8 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A {@code format} parameter: names or patterns separated by {@code ||}. Immutable. */
 public final class DateFormat {
@@ -45,6 +47,24 @@ public final class DateFormat {
       }
     }
     return new DateFormat(pattern, alternatives);
+  }
+
+  /** Returns {@code pattern} with the calendar year for each week-based year without a week. */
+  public static String correctLoneWeekYears(String pattern) {
+    return pattern.indexOf('Y') < 0 || pattern.length() > MAX_TEXT_LENGTH
+        ? pattern
+        : Stream.of(pattern.split("\\|\\|", -1))
+            .map(DatePatterns::correctLoneWeekYear)
+            .collect(Collectors.joining("||"));
+  }
+
+  /**
+   * Returns the format that a request names for a field. {@code YYYY} alone is the calendar year,
+   * unless the field has indexed its own values by a week-based one.
+   */
+  public static DateFormat ofRequest(String requestPattern, String fieldPattern) {
+    boolean hasLoneWeekYear = !correctLoneWeekYears(fieldPattern).equals(fieldPattern);
+    return of(hasLoneWeekYear ? requestPattern : correctLoneWeekYears(requestPattern));
   }
 
   private static CedarlineException createFormatError(String pattern, String reason) {

@@ -47,6 +47,21 @@ final class DatePatterns {
             });
   }
 
+  /** Replaces a week-based year that has no week and that {@link #correctLetters} would keep. */
+  static String correctLoneWeekYear(String pattern) {
+    String letters = TOKEN.matcher(correctLetters(pattern)).replaceAll("$1");
+    if (!containsAny(letters, "Y") || containsAny(letters, "w")) {
+      return pattern;
+    }
+    return TOKEN
+        .matcher(pattern)
+        .replaceAll(
+            token ->
+                token.group().startsWith("Y")
+                    ? "y".repeat(token.group().length())
+                    : Matcher.quoteReplacement(token.group()));
+  }
+
   private static boolean containsAny(String letters, String candidates) {
     return candidates.chars().anyMatch(letter -> letters.indexOf(letter) >= 0);
   }

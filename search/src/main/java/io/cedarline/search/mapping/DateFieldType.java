@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An instant, encoded as epoch milliseconds. */
 public final class DateFieldType extends NumericFieldType {
@@ -24,6 +25,11 @@ public final class DateFieldType extends NumericFieldType {
 
   public DateFormat getFormat() {
     return format;
+  }
+
+  /** Returns the field's own format unless a request has a {@code pattern}. */
+  DateFormat resolveFormat(@Nullable String pattern) {
+    return pattern == null ? format : DateFormat.ofRequest(pattern, format.getPattern());
   }
 
   /** Parses a date or date math with the field's format, in UTC, rounding down. */
@@ -61,7 +67,7 @@ public final class DateFieldType extends NumericFieldType {
 
   @Override
   EncodedRange encodeRange(RangeBounds bounds, long nowMillis) {
-    DateFormat boundFormat = bounds.format() == null ? format : DateFormat.of(bounds.format());
+    DateFormat boundFormat = resolveFormat(bounds.format());
     ZoneId zone = Objects.requireNonNullElse(bounds.timeZone(), ZoneOffset.UTC);
     long lower =
         bounds.lower() == null

@@ -48,10 +48,7 @@ public final class FieldValueFormat {
     if (style == Style.DOC_VALUES) {
       field.requireDocValues();
     }
-    dateFormat =
-        field instanceof DateFieldType date
-            ? (pattern == null ? date.getFormat() : DateFormat.of(pattern))
-            : null;
+    dateFormat = field instanceof DateFieldType date ? date.resolveFormat(pattern) : null;
     decimalFormat =
         pattern != null && field instanceof NumberFieldType && style == Style.DOC_VALUES
             ? DecimalFormats.create(pattern)

@@ -165,6 +165,11 @@ final class MappingNormalizer {
     if (update.path("copy_to").isTextual()) {
       parameters.putArray("copy_to").add(update.get("copy_to"));
     }
+    if (settings.getAnalysisVersion() >= 3
+        && getType(update).equals("date")
+        && parameters.path("format").isTextual()) {
+      parameters.put("format", DateFormat.correctLoneWeekYears(parameters.get("format").asText()));
+    }
     if (exists) {
       requireSameFixedParameters(path, target, parameters);
     }

@@ -1,0 +1,73 @@
+package io.cedarline.search.execution;
+
+import static io.cedarline.search.mapping.TestSchemas.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cedarline.search.aggregation.ResponseStyle;
+import io.cedarline.search.date.DateFormat;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.TestSchemas;
+import io.cedarline.search.request.SearchRequest;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The date pattern {@code YYYY}. 2021-01-01 is in the last week of the week-based year 2020. */
+class LoneWeekYearTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, YYYY, 2021, 2021-01-01",
+    "2, YYYY, 2021, 2021-01-04",
+    "2, yyyy, 2021, 2021-01-01",
+    "2, date, 2021-01-01, 2021-01-01"
+  })
+  void requestReadsAndPrintsTheYearAsTheFieldHasIndexedIt(
+      int version, String format, String value, String expectedDate) {
+    String mappings = "{'properties':{'built':{'type':'date','format':'%s'}}}".formatted(format);
+    IndexSchema schema = TestSchemas.createSchema("{'analysis_version':" + version + "}", mappings);
+    SearchRequest request =
+        SearchRequest.parse(
+            parseJson(
+                """
+                {'query':{'range':{'built':{'gte':'2021','lt':'2022','format':'YYYY'}}},
+                 'aggs':{'first':{'min':{'field':'built','format':'YYYY'}}}}
+                """),
+            0);
+    try (TestShards shards = new TestShards(directory, schema, 1)) {
+      shards.upsert("1", parseJson("{'built':'%s'}".formatted(value)));
+      shards.refresh();
+      QueryResult result = shards.search(request, shards.getTargets());
+      JsonNode first =
+          request
+              .aggregations()
+              .render(List.of(result.aggregations()), new ResponseStyle(false, false), _ -> {})
+              .path("first");
+
+      assertThat(result.matchCount()).isOne();
+      assertThat(Instant.ofEpochMilli(first.path("value").asLong()))
+          .isEqualTo(expectedDate + "T00:00:00Z");
+      assertThat(first.path("value_as_string").asText()).isEqualTo("2021");
+    }
+    assertThat(schema.mergeMappings(parseJson(mappings)))
+        .isEqualTo(schema.getDefinition().mappingsJson());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "YYYY||epoch_millis, yyyy||epoch_millis",
+        "'FY$'YY, 'FY$'yy",
+        "YYYY-ww||YYYY, YYYY-ww||yyyy",
+        "YYYY-MM-dd, YYYY-MM-dd"
+      })
+  void correctsOnlyAYearThatStandsAlone(String pattern, String expected) {
+    assertThat(DateFormat.correctLoneWeekYears(pattern)).isEqualTo(expected);
+  }
+}
