@@ -101,11 +101,7 @@ public final class QueryCompiler {
           QueryPin.fromJson(pinned.pin()).compileQuery(context, pinned.query());
       case QueryNode.ScoredIds ids -> {
         context.rejectInSavedQuery("[" + QueryNode.ScoredIds.NAME + "]");
-        yield reportErrors(
-            () ->
-                ScoredIdsQuery.resolveIds(
-                    context.searcher().getIndexReader(),
-                    ids.scoresByIndex().path(context.schema().getDefinition().name())));
+        yield reportErrors(() -> ScoredIdsQuery.compileQuery(context, ids));
       }
       case QueryNode.Percolate percolate -> PercolateQuery.compileQuery(context, percolate);
       case QueryNode.Term term -> compileTerm(term);

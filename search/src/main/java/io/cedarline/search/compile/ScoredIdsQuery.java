@@ -3,6 +3,9 @@ package io.cedarline.search.compile;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.search.mapping.MetadataFields;
+import io.cedarline.search.mapping.VectorFieldType;
+import io.cedarline.search.query.KnnOptions;
+import io.cedarline.search.query.QueryNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +15,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.index.FloatVectorValues;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.KnnVectorValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PointValues;
@@ -41,7 +46,52 @@ final class ScoredIdsQuery extends Query {
 
   private ScoredIdsQuery() {}
 
-  static Query resolveIds(IndexReader reader, JsonNode scoresById) throws IOException {
+  static Query compileQuery(CompileContext context, QueryNode.ScoredIds ids) throws IOException {
+    IndexReader reader = context.searcher().getIndexReader();
+    ScoredIdsQuery query =
+        resolveIds(reader, ids.scoresByIndex().path(context.schema().getDefinition().name()));
+    KnnOptions knn = ids.knn();
+    if (knn != null && context.findField(knn.field()) instanceof VectorFieldType field) {
+      float[] target = field.encodeVector(knn.vector());
+      for (LeafReaderContext leaf : reader.leaves()) {
+        query.rescoreDocuments(leaf, field, target);
+      }
+    }
+    return query;
+  }
+
+  /** A document may have got another vector since it was ranked, or have lost it. */
+  private void rescoreDocuments(LeafReaderContext leaf, VectorFieldType field, float[] target)
+      throws IOException {
+    Map<Integer, Float> scores = getScores(leaf);
+    FloatVectorValues vectors =
+        scores.isEmpty() ? null : leaf.reader().getFloatVectorValues(field.getLuceneName());
+    if (vectors == null) {
+      scores.clear();
+      return;
+    }
+    KnnVectorValues.DocIndexIterator iterator = vectors.iterator();
+    for (int document : List.copyOf(scores.keySet())) {
+      int leafDocument = document - leaf.docBase;
+      if (iterator.docID() < leafDocument) {
+        iterator.advance(leafDocument);
+      }
+      if (iterator.docID() == leafDocument) {
+        float[] vector = vectors.vectorValue(iterator.index());
+        scores.put(document, field.getSimilarity().compare(target, vector));
+      } else {
+        scores.remove(document);
+      }
+    }
+  }
+
+  /** Returns a view of the scores of the documents in {@code leaf}. */
+  private Map<Integer, Float> getScores(LeafReaderContext leaf) {
+    return scoresByDocument.subMap(leaf.docBase, leaf.docBase + leaf.reader().maxDoc());
+  }
+
+  private static ScoredIdsQuery resolveIds(IndexReader reader, JsonNode scoresById)
+      throws IOException {
     NavigableMap<Long, List<String>> idsByHash = new TreeMap<>();
     scoresById
         .fieldNames()
@@ -87,8 +137,7 @@ final class ScoredIdsQuery extends Query {
     return new Weight(this) {
       @Override
       public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
-        Map<Integer, Float> scores =
-            scoresByDocument.subMap(leaf.docBase, leaf.docBase + leaf.reader().maxDoc());
+        Map<Integer, Float> scores = getScores(leaf);
         return scores.isEmpty()
             ? null
             : new DefaultScorerSupplier(createScorer(leaf, scores, boost));

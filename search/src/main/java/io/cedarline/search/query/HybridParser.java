@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.json.Json;
 import io.cedarline.search.parse.JsonOptions;
 import java.util.List;
 import java.util.function.Function;
@@ -40,7 +41,10 @@ final class HybridParser {
         options.find("fusion", _ -> RankFusion.parseFusion(fusion, queries.size())));
   }
 
-  static QueryNode parseScoredIds(JsonNode scoresByIndex) {
+  static QueryNode parseScoredIds(JsonNode body) {
+    ObjectNode scoresByIndex = Json.MAPPER.createObjectNode();
+    body.forEachEntry(scoresByIndex::set);
+    JsonNode knn = scoresByIndex.remove(QueryNode.ScoredIds.KNN_KEY);
     if (!scoresByIndex
         .valueStream()
         .flatMap(JsonNode::valueStream)
@@ -49,6 +53,6 @@ final class HybridParser {
           ErrorType.PARSING,
           "[" + QueryNode.ScoredIds.NAME + "] requires finite scores of at least 0");
     }
-    return new QueryNode.ScoredIds(scoresByIndex);
+    return new QueryNode.ScoredIds(scoresByIndex, knn == null ? null : KnnOptions.fromJson(knn));
   }
 }

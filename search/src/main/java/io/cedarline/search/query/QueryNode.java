@@ -155,9 +155,14 @@ public sealed interface QueryNode {
 
   /**
    * The result of a {@link Knn} or {@link Hybrid}: an object of scores by id for each index name.
+   *
+   * @param knn if present, it scores each document by the vector that it has now
    */
-  record ScoredIds(JsonNode scoresByIndex) implements QueryNode {
+  record ScoredIds(JsonNode scoresByIndex, @Nullable KnnOptions knn) implements QueryNode {
     public static final String NAME = "_scored_ids";
+
+    /** Holds {@code knn} beside the index names, from feature level 4 on. */
+    public static final String KNN_KEY = "_knn";
   }
 
   /** Matches the saved queries in {@code field} that match any of {@code documents}. */

@@ -3,6 +3,7 @@ package io.cedarline.search.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.id.HashRange;
@@ -35,6 +36,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.codecs.hnsw.HnswGraphProvider;
 import org.apache.lucene.codecs.perfield.PerFieldKnnVectorsFormat;
@@ -122,6 +124,41 @@ class NeighborSearchTest {
 
   private static double computeProduct(float[] left, float[] right) {
     return IntStream.range(0, DIMENSION).mapToDouble(i -> (double) left[i] * right[i]).sum();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"l2", "cosinesimil", "innerproduct"})
+  void lastRoundScoresTheVectorThatADocumentHasNow(String space) {
+    IndexSchema schema = createSchema(space);
+    try (TestShards shards = new TestShards(directory, schema, 2)) {
+      IntStream.range(0, 60).forEach(number -> writeDocument(shards, number));
+      shards.refresh();
+      float[] target = createVector(5);
+      SearchRequest ranking = createRequest("{'match_all':{}}", target);
+      ObjectNode search = Json.MAPPER.createObjectNode();
+      ObjectNode ids = search.putObject("query").putObject("_scored_ids");
+      ids.set("_knn", new KnnOptions("v", target, K, 30).toJson());
+      ObjectNode rankedScores = ids.putObject(schema.getDefinition().name());
+      List<Hit> neighbors = shards.search(ranking, shards.getTargets()).hits();
+      neighbors.forEach(hit -> rankedScores.put(hit.id(), hit.score()));
+      String movedId = neighbors.get(0).id();
+      writeDocument(shards, Integer.parseInt(movedId));
+      shards.upsert(neighbors.get(1).id(), Json.MAPPER.createObjectNode());
+      shards.refresh();
+
+      Map<String, Float> scores = new HashMap<>();
+      shards
+          .search(ranking.parseDerived(search, InternalOptions.NONE), shards.getTargets())
+          .hits()
+          .forEach(hit -> scores.put(hit.id(), hit.score()));
+
+      assertThat(scores.remove(movedId))
+          .isCloseTo(
+              (float) computeScore(space, target, vectors.get(Integer.parseInt(movedId))),
+              withinPercentage(0.01));
+      assertThat(scores)
+          .isEqualTo(neighbors.stream().skip(2).collect(Collectors.toMap(Hit::id, Hit::score)));
+    }
   }
 
   /** Returns the sizes of the segments' graphs. */

@@ -40,6 +40,7 @@ final class RankingRounds {
   private static final int BYTES_PER_SCORED_ID = 256;
 
   private final SearchRequest request;
+  private final int featureLevel;
   private final MemoryReservation memory;
   private final Function<SearchRequest, CompletableFuture<SearchResponse>> searcher;
   private final ObjectNode body;
@@ -47,9 +48,11 @@ final class RankingRounds {
 
   private RankingRounds(
       SearchRequest request,
+      int featureLevel,
       MemoryReservation memory,
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
     this.request = request;
+    this.featureLevel = featureLevel;
     this.memory = memory;
     this.searcher = searcher;
     memory.reserve(2 * JsonMemory.estimateTreeBytes(request.json()));
@@ -79,7 +82,7 @@ final class RankingRounds {
     }
     QueryLimits.checkLimit(
         "the number of [knn] and [hybrid] clauses", clauseCount, MAX_CLAUSE_COUNT);
-    RankingRounds rounds = new RankingRounds(request, memory, searcher);
+    RankingRounds rounds = new RankingRounds(request, featureLevel, memory, searcher);
     boolean needsOnlyNeighbors =
         request.isSortedByRelevance()
             && request.aggregations() == null
@@ -156,9 +159,12 @@ final class RankingRounds {
     return filtered;
   }
 
-  /** The filter applies again, because a document can change between the rounds. */
+  /** The filter and the vector apply again, because a document can change between the rounds. */
   private CompletableFuture<Void> resolveKnn(QueryNode.Knn knn) {
     ObjectNode scores = body.objectNode();
+    if (featureLevel >= FeatureLevel.FOURTH) {
+      scores.set(QueryNode.ScoredIds.KNN_KEY, knn.options().toJson());
+    }
     return findHits(createLocalKnn(createRankingSearch(knn.options().k()), knn))
         .thenAccept(
             hits -> {
