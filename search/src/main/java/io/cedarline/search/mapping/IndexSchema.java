@@ -305,7 +305,10 @@ public final class IndexSchema {
    */
   public Optional<String> validate(ObjectNode source) {
     return validate(
-        source, _ -> {}, () -> new MappedSource(this, source).validateFractions(Optional::empty));
+        source,
+        _ -> {},
+        () ->
+            new MappedSource(this, source).validateFractions(FeatureLevel.FOURTH, Optional::empty));
   }
 
   /**

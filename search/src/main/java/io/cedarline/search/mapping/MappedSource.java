@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.runtime.AbortedException;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.matching.SavedQuery;
 import java.math.BigDecimal;
@@ -27,15 +28,22 @@ public record MappedSource(IndexSchema schema, ObjectNode source) {
    * Throws a 400 unless all values can be indexed whole, apart from losses that the stored document
    * which this one derives from has too. Too slow for an event loop.
    */
-  public void validateIndexing(Supplier<Optional<MappedSource>> storedFinder) {
-    validateFractions(storedFinder);
+  public void validateIndexing(int featureLevel, Supplier<Optional<MappedSource>> storedFinder) {
+    validateFractions(featureLevel, storedFinder);
     validateAnalysis(storedFinder);
   }
 
-  /** Throws a 400 for a refused fraction, unless the stored document has it in the same integer. */
-  void validateFractions(Supplier<Optional<MappedSource>> storedFinder) {
+  /**
+   * Throws a 400 for a refused fraction, unless the stored document has it in the same integer.
+   * Earlier releases did not store {@code coerce: true}, so an integer without a marker refuses
+   * only from feature level 4: the operator can state it again between the upgrade and the raise.
+   */
+  void validateFractions(int featureLevel, Supplier<Optional<MappedSource>> storedFinder) {
     Set<Fraction> fractions =
-        findFractions((type, value) -> type.refusesFraction(value, schema.getSettings()));
+        findFractions(
+            (type, value) ->
+                (type.hasMarker() || featureLevel >= FeatureLevel.FOURTH)
+                    && type.refusesFraction(value, schema.getSettings()));
     if (fractions.isEmpty()) {
       return;
     }

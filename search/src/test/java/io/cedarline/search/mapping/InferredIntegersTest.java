@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.FeatureLevel;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.index.IndexableField;
@@ -115,6 +116,19 @@ class InferredIntegersTest {
   }
 
   @Test
+  void onlyAMarkedIntegerRefusesAFractionBelowTheFourthLevel() {
+    MappedSource unmarked = new MappedSource(UPGRADED_SCHEMA, parseJson(FRACTION));
+    MappedSource marked = new MappedSource(SCHEMA, parseJson(FRACTION));
+
+    assertThat(catchThrowable(() -> unmarked.validateIndexing(FeatureLevel.THIRD, Optional::empty)))
+        .isNull();
+    assertThatThrownBy(() -> unmarked.validateIndexing(FeatureLevel.FOURTH, Optional::empty))
+        .hasMessageContaining("would be truncated");
+    assertThatThrownBy(() -> marked.validateIndexing(FeatureLevel.THIRD, Optional::empty))
+        .hasMessageContaining("would be truncated");
+  }
+
+  @Test
   void anUpgradedIndexTruncatesWithCoerce() {
     String mappings =
         UPGRADED_SCHEMA.mergeMappings(
@@ -166,7 +180,8 @@ class InferredIntegersTest {
                 UPGRADED_SCHEMA.validate(
                     changed.source(),
                     _ -> {},
-                    () -> changed.validateIndexing(() -> Optional.of(stored))));
+                    () ->
+                        changed.validateIndexing(FeatureLevel.FOURTH, () -> Optional.of(stored))));
 
     assertThat(error == null).as("accepted; the error is %s", error).isEqualTo(isAccepted);
   }

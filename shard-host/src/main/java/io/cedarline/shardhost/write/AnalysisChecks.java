@@ -73,11 +73,11 @@ final class AnalysisChecks {
     return pendingSources.values().stream().mapToLong(Input::getByteCount).sum();
   }
 
-  void runPending() {
+  void runPending(int featureLevel) {
     pendingSources.forEach(
         (key, input) -> {
           if (!cancelled) {
-            results.put(key, findFailure(input));
+            results.put(key, findFailure(input, featureLevel));
           }
         });
     discardPending();
@@ -96,11 +96,12 @@ final class AnalysisChecks {
     results.clear();
   }
 
-  private static Optional<CedarlineException> findFailure(Input input) {
+  private static Optional<CedarlineException> findFailure(Input input, int featureLevel) {
     try {
       input
           .parseSource()
-          .validateIndexing(() -> Optional.ofNullable(input.stored).map(Input::parseSource));
+          .validateIndexing(
+              featureLevel, () -> Optional.ofNullable(input.stored).map(Input::parseSource));
       return Optional.empty();
     } catch (CedarlineException e) {
       return Optional.of(e);
