@@ -64,6 +64,13 @@ final class ResultCache {
 
   private record FlightKey(Key key, CachedResult.Inputs inputs, long revocationCount) {}
 
+  private record Flight(long startNanos, CompletableFuture<Outcome> outcome) {
+    /** No lease outlasts this, so a later search would wait only to run by itself afterwards. */
+    boolean mayAnswer(long searchStartNanos) {
+      return searchStartNanos - startNanos < ShardView.MAX_CACHE_AGE.toNanos();
+    }
+  }
+
   /** How a search in flight ended. {@code entry} is null if it has no result to repeat. */
   private record Outcome(@Nullable CachedResult entry, @Nullable Throwable failure) {}
 
@@ -75,7 +82,7 @@ final class ResultCache {
   private final Cache<Key, CachedResult> entries;
 
   /** Bounded by the number of searches that a node coordinates. */
-  private final Map<FlightKey, CompletableFuture<Outcome>> flights = new ConcurrentHashMap<>();
+  private final Map<FlightKey, Flight> flights = new ConcurrentHashMap<>();
 
   ResultCache(
       NodeRuntime runtime,
@@ -245,10 +252,14 @@ final class ResultCache {
 
     CompletableFuture<SearchResponse> startOrJoinFlight() {
       FlightKey flightKey = new FlightKey(key, inputs, required.revocationCount());
-      CompletableFuture<Outcome> flight = new CompletableFuture<>();
-      CompletableFuture<Outcome> running = flights.putIfAbsent(flightKey, flight);
-      if (running != null) {
-        return joinFlight(running);
+      Flight flight = new Flight(context.startNanos(), new CompletableFuture<>());
+      Flight running =
+          flights.merge(
+              flightKey,
+              flight,
+              (earlier, _) -> earlier.mayAnswer(context.startNanos()) ? earlier : flight);
+      if (!running.equals(flight)) {
+        return joinFlight(running.outcome);
       }
       return executeMiss()
           .whenComplete(
@@ -257,8 +268,8 @@ final class ResultCache {
                 try {
                   entry = failure == null ? storeResult(result) : null;
                 } finally {
-                  flights.remove(flightKey);
-                  flight.complete(new Outcome(entry, failure));
+                  flights.remove(flightKey, flight);
+                  flight.outcome.complete(new Outcome(entry, failure));
                 }
               })
           .thenApply(Result::response);

@@ -370,6 +370,20 @@ class SearchServiceTest {
   }
 
   @Test
+  void searchDoesNotJoinOneWhoseResultWouldBeTooOld() {
+    startCluster(1, 2);
+    cluster.awaitEpochRecovery();
+    cluster.network.setDropFilter(packet -> packet.rpcName().equals("search.query"));
+    CompletableFuture<SearchResponse> stalled =
+        cluster.startSearch(coordinator, PAGE, SearchOptions.DEFAULT);
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    runOnRequest(_ -> {});
+
+    assertThat(searchAndCheckPage().tookMillis()).isLessThan(1000);
+    assertThat(stalled).isNotDone();
+  }
+
+  @Test
   void joinedSearchSurvivesTheCancellationOfTheFirst() {
     startCachingCluster();
     cluster.awaitEpochRecovery();
