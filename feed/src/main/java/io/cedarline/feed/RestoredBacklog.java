@@ -24,9 +24,15 @@ public record RestoredBacklog(ConsumerConfig consumer) {
    * Returns the positions in {@code feed} below which restored events are skipped. Throws a 400 if
    * the cursor follows other events than the backup's, and a 409 if that is unknown and {@code
    * action} is null.
+   *
+   * @param isDelivering whether the consumer has already received events since the restore
    */
   public RangePositions verifyCursor(
-      KeyedFeed feed, RangePositions positions, RangePositions epochIds, @Nullable Action action) {
+      KeyedFeed feed,
+      RangePositions positions,
+      RangePositions epochIds,
+      @Nullable Action action,
+      boolean isDelivering) {
     RangePositions verified = positions;
     for (FeedTimeline timeline : feed.timelines()) {
       Set<EpochMatch> matches = timeline.compareEpochs(positions, epochIds);
@@ -42,7 +48,7 @@ public record RestoredBacklog(ConsumerConfig consumer) {
       }
       if (matches.contains(EpochMatch.MISSING)
           || (matches.contains(EpochMatch.LATER)
-              && timeline.endSequence() > timeline.startSequence())) {
+              && questionsLaterEpoch(feed, timeline, isDelivering))) {
         if (action == null) {
           throw createUnverifiedError(feed, matches.contains(EpochMatch.MISSING));
         }
@@ -52,6 +58,17 @@ public record RestoredBacklog(ConsumerConfig consumer) {
       }
     }
     return verified;
+  }
+
+  /**
+   * Without a backlog, no answer changes what is delivered: the question only reveals a gap before
+   * the backup. That is settled by the first delivery, also one by release 0.4.0.
+   */
+  private boolean questionsLaterEpoch(KeyedFeed feed, FeedTimeline timeline, boolean isDelivering) {
+    return isDelivering
+        ? listSourceFeeds().contains(feed)
+            && timeline.hasRecordsFrom(feed.backlogStart(), timeline.range())
+        : timeline.endSequence() > timeline.startSequence();
   }
 
   private CedarlineException createUnverifiedError(KeyedFeed feed, boolean lacksEpoch) {

@@ -127,7 +127,8 @@ public record FeedCursor(
                   feeds.getFirst(),
                   cursor.positions,
                   cursor.epochIds,
-                  cursor.findDecision(consumer));
+                  cursor.findDecision(consumer),
+                  false);
       cursor = cursor.withPositions(verified, cursor.epochIds);
     }
     return new IssuedCursor(issued.feed, cursor).convertFor(consumer);

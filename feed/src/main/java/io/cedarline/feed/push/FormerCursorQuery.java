@@ -80,7 +80,7 @@ record FormerCursorQuery(
                 .entries()
                 .isEmpty();
     HashRange checkedRange = isFirstBatch ? HashRange.ALL : range;
-    Map<FeedId, RangePositions> verified = verifyCursors(checkedRange, hasOwnEvents);
+    Map<FeedId, RangePositions> verified = verifyCursors(checkedRange, hasOwnEvents, !isFirstBatch);
     List<AppendRequest> claims = new ArrayList<>();
     for (KeyedFeed feed : new RestoredBacklog(consumer).listSourceFeeds()) {
       // A cursor that has passed a feed has passed the events of all earlier ones in it.
@@ -114,7 +114,8 @@ record FormerCursorQuery(
    * The sink needs no feed before the first of which it has received anything, so a new sink needs
    * none, unless it mirrors a snapshot.
    */
-  private Map<FeedId, RangePositions> verifyCursors(HashRange range, boolean hasOwnEvents) {
+  private Map<FeedId, RangePositions> verifyCursors(
+      HashRange range, boolean hasOwnEvents, boolean isDelivering) {
     RestoredBacklog backlog = new RestoredBacklog(consumer);
     Map<FeedId, RangePositions> verified = new HashMap<>();
     boolean hasStarted = consumer.registration().start().equals(ConsumerStart.SNAPSHOT);
@@ -132,7 +133,8 @@ record FormerCursorQuery(
           Epochs.extractIds(Objects.requireNonNull(result.tokens()), positions);
       verified.put(
           feed.id(),
-          backlog.verifyCursor(feed, positions, epochIds, selectAction(feed, range, hasOwnEvents)));
+          backlog.verifyCursor(
+              feed, positions, epochIds, selectAction(feed, range, hasOwnEvents), isDelivering));
     }
     return verified;
   }

@@ -123,6 +123,40 @@ class RestoredConsumerTest {
         ReadStarts.EMPTY);
   }
 
+  private void setEpoch(KeyedFeed feed, long epochId) {
+    long token = Epochs.EMPTY.beginEpoch(epochId, 0).computeToken(30);
+    cluster.sink.getTopic("pricing").editTokens(feed.id(), RangePositions.of(HashRange.ALL, token));
+  }
+
+  /** Release 0.4.0 left this state: it accepted a later epoch where the backup has no backlog. */
+  @ParameterizedTest
+  @CsvSource({"10, false", "20, true"})
+  void idleShardOfADeliveringConsumerQuestionsALaterEpochOnlyForABacklog(
+      long endSequence, boolean isRefused) {
+    List<FeedTimeline> timelines =
+        List.of(createTimeline(0, endSequence), createTimeline(1, endSequence));
+    KeyedFeed feed =
+        new KeyedFeed(
+            FIRST_FEED.id(), FIRST_FEED.cursorKey(), FIRST_FEED.backlogStart(), timelines);
+    setCursor(feed, HashRange.ALL, 30);
+    setEpoch(feed, 1000);
+    ConsumerConfig consumer =
+        cluster.addConsumer("pricing", true, Origin.CLIENT).withFormerFeeds(List.of(feed));
+    cluster.updateConsumer(consumer);
+    cluster.commitWrites(1);
+    cluster.assertDeliveredExactly(consumer);
+
+    setEpoch(feed, 2000);
+    cluster.getShards().forEach(shard -> cluster.moveLeader(shard, 1, Duration.ZERO));
+    cluster.getShards().forEach(shard -> cluster.moveLeader(shard, 0, Duration.ZERO));
+    cluster.commitWrites(20);
+
+    assertThat(listFailuresByShard(consumer).contains(true)).isEqualTo(isRefused);
+    if (!isRefused) {
+      cluster.assertDeliveredExactly(consumer);
+    }
+  }
+
   /** The backup ends in epoch 1000, and the sink is at 30. */
   @ParameterizedTest
   @CsvSource({
