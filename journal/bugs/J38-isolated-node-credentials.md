@@ -39,3 +39,9 @@ the metrics only the three gauges of the quorum. The rest is a limit: the node c
 The first version chose between two handlers before the request ran. A `wait_for_status=green` that began without a quorum then answered green,
 without its indices, and with the problem that the node reaches no leader. Repeating the request after the wait would have doubled its timeout.
 The handler now asks for the confirmation once it has its result (`FenceIT.healthThatWaitsForTheQuorumHasDetailsForAStoredKey`).
+
+## After 0.4.0
+
+A model's review noted that the labels of those gauges name the indices. An unconfirmed credential now gets only the series of the metadata group. A node cannot confirm a credential only while it reaches no metadata leader,
+so `CedarlineNoQuorum` still fires, for `_metadata`, if no node has one. Summing the indices under one label was rejected on paper: a single isolated node would raise that alert for a healthy cluster.
+`FenceIT.isolatedNodeServesItsOwnStateOnlyToAConfiguredKey` checks it. The cost: during an outage, only a key from `api-keys.txt` shows which indices are affected.

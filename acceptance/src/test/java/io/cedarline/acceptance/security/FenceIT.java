@@ -201,7 +201,7 @@ class FenceIT {
       assertThat(client.get("/_metrics").body())
           .asString(UTF_8)
           .contains("cedarline_shards{", "cedarline_replicas{")
-          .doesNotContain("cedarline_disk_usable_bytes");
+          .doesNotContain("cedarline_disk_usable_bytes", "offers");
       JsonNode health = assertStatus(client.get("/_cluster/health?level=indices"), 200);
       assertThat(health.path("status").asText()).isEqualTo("red");
       assertThat(health.toString()).doesNotContain("offers");

@@ -121,9 +121,10 @@ public final class MetricsRoutes {
     return renderSnapshots(snapshots);
   }
 
+  /** A credential that may have been deleted must not learn the names of indices. */
   private RestResponse renderQuorumMetrics() {
     Gauges gauges = new Gauges();
-    ReplicaMetrics.collect(node, gauges);
+    ReplicaMetrics.collectMetadataGroup(node, gauges);
     return renderSnapshots(
         gauges.getSnapshots().stream()
             .filter(snapshot -> QUORUM_METRICS.contains(snapshot.getMetadata().getName()))

@@ -41,8 +41,7 @@ final class ReplicaMetrics {
     Map<UUID, List<ReplicaStatus>> replicas =
         node.getReplication().getStatuses().stream()
             .collect(Collectors.groupingBy(replica -> replica.shardId().indexUuid()));
-    new ReplicaMetrics(gauges, node.getProgress(), METADATA_GROUP)
-        .addGroups(1, 1, replicas.getOrDefault(ShardId.METADATA.indexUuid(), List.of()));
+    collectMetadataGroup(node, gauges);
     for (IndexMetadata index : state.indices().values()) {
       ReplicaMetrics metrics = new ReplicaMetrics(gauges, node.getProgress(), index.name());
       metrics.addGroups(
@@ -52,6 +51,14 @@ final class ReplicaMetrics {
       metrics.addShards(node.getLocalShards().findReplicas(index.uuid(), HashRange.ALL));
       metrics.addSearches(index.uuid());
     }
+  }
+
+  static void collectMetadataGroup(ClusterNode node, Gauges gauges) {
+    List<ReplicaStatus> replicas =
+        node.getReplication().getStatuses().stream()
+            .filter(replica -> replica.shardId().equals(ShardId.METADATA))
+            .toList();
+    new ReplicaMetrics(gauges, node.getProgress(), METADATA_GROUP).addGroups(1, 1, replicas);
   }
 
   private void addSearches(UUID indexUuid) {
