@@ -10,3 +10,13 @@ The test is `WriteOrderTest.busyIdOfADualWriteThroughTwoAliasesIsSavedInTime`.
 
 What remains for such an id: if the second index's items fail with a 503, and their alias moves to the first index before the retry, they land on top of
 later items. An exact fix needs a precondition on the index in the retry.
+
+## Narrowed
+
+The id's last run now always goes last, and gets a 503 if an earlier item did. A retry in order therefore ends with the last item, so a replacement or delete leaves the right document.
+That takes at most one more commit. The test is `WriteOrderTest.lastItemOfABusyIdIsNotSavedBeforeAnEarlierOneThatFails`. The retried items still follow later ones in the feed, and a partial update can overwrite a later one's field.
+
+| Exact fix, on paper | Why it was not built |
+|---|---|
+| A final status for the overtaken items | It loses them in the ordinary case, in which the alias never moves. |
+| Store a refusal of each deferred item's key in the first index | It needs a key, and collides with a dual write that gives both halves the same one. |

@@ -91,6 +91,30 @@ class WriteOrderTest {
   }
 
   @Test
+  void lastItemOfABusyIdIsNotSavedBeforeAnEarlierOneThatFails() {
+    UUID nextUuid =
+        cluster
+            .createIndex(
+                "new",
+                "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 0}, \"aliases\":"
+                    + " {\"next\": {}}}")
+            .uuid();
+    cluster.createIndex("old", "{\"aliases\": {\"live\": {}}}");
+    cluster.awaitLeader(cluster.getState().getRoutes(nextUuid).getFirst().shardId()).kill();
+    cluster.runFor(Duration.ofSeconds(5));
+    List<WriteItem> items =
+        IntStream.range(0, 21)
+            .mapToObj(
+                i -> TestDocuments.createIndexItem(i % 2 == 0 ? "live" : "next", "a", "{}", null))
+            .toList();
+
+    assertThat(cluster.await(TestDocuments.writeBulk(cluster.getAnyProcess(), items, null)))
+        .map(TestDocuments::getStatus)
+        .startsWith(200, 503)
+        .endsWith(503, 503);
+  }
+
+  @Test
   void itemIsNotAppliedAfterOneWhoseRetryCouldFollowItsAliasThere() {
     UUID oldUuid =
         cluster

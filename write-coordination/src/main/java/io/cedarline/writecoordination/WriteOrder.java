@@ -45,7 +45,8 @@ final class WriteOrder {
   /**
    * An alias can move to the index of a later write, which therefore waits for it. If the aliases
    * of one id have several indices, only the first run of writes to one index goes first.
-   * Otherwise, or beyond {@link #MAX_RUN_COUNT}, all writes to the index of the first alias do.
+   * Otherwise, or beyond {@link #MAX_RUN_COUNT}, all writes to the index of the first alias do. The
+   * last run among several aliases still goes last, so that no retry can land on top of it.
    */
   private static Stream<PendingWrite> streamDeferredWrites(List<PendingWrite> writesOfId) {
     List<Destination> destinations = writesOfId.stream().map(Destination::of).toList();
@@ -61,7 +62,13 @@ final class WriteOrder {
           .dropWhile(write -> Destination.of(write).equals(destinations.getFirst()));
     }
     Destination first = (aliasDestinations.isEmpty() ? destinations : aliasDestinations).getFirst();
-    return writesOfId.stream().filter(write -> !Destination.of(write).equals(first));
+    long lastRunLength =
+        aliasDestinations.size() > 1
+            ? destinations.reversed().stream().takeWhile(first::equals).count()
+            : 0;
+    return IntStream.range(0, writesOfId.size())
+        .filter(i -> !destinations.get(i).equals(first) || i >= writesOfId.size() - lastRunLength)
+        .mapToObj(writesOfId::get);
   }
 
   /**
