@@ -76,7 +76,8 @@ final class SearchServer {
         SearchMessages.COPY,
         (coordinator, request) -> {
           gate.submitCopy(
-              request, copy -> enqueueQuery(queue, coordinator, copy, Function.identity()));
+              request,
+              copy -> enqueueQuery(queue, coordinator, copy, () -> {}, Function.identity()));
           return completedFuture(Empty.INSTANCE);
         });
     transport.register(
@@ -90,10 +91,14 @@ final class SearchServer {
   private CompletableFuture<Reply<QueryResponse>> serveRemoteQuery(
       NodeId coordinator, QueryRequest request) {
     return holdRequest(
+        request.searchId(),
         JsonMemory.estimateTreeBytes(request.search().json()),
-        () ->
+        onStart ->
             submitQuery(
-                coordinator, request, response -> createQueryReply(request.searchId(), response)));
+                coordinator,
+                request,
+                onStart,
+                response -> createQueryReply(request.searchId(), response)));
   }
 
   private Reply<QueryResponse> createQueryReply(long searchId, QueryResponse response) {
@@ -105,8 +110,11 @@ final class SearchServer {
 
   private CompletableFuture<Reply<List<DocumentRead>>> serveRemoteFetch(CancellableFetch fetch) {
     return holdRequest(
+        fetch.searchId(),
         fetch.request().estimateBodyBytes(),
-        () -> submitFetch(fetch, documents -> createFetchReply(fetch.searchId(), documents)));
+        onStart ->
+            submitFetch(
+                fetch, onStart, documents -> createFetchReply(fetch.searchId(), documents)));
   }
 
   private Reply<List<DocumentRead>> createFetchReply(long searchId, List<DocumentRead> documents) {
@@ -118,34 +126,37 @@ final class SearchServer {
 
   /**
    * A search of many indices arrives, and is parsed, once for each. How many of those wait depends
-   * on the load, so they do not add up to a 413.
+   * on the load, so each counts towards a 413 only once {@code handler} has run its argument.
    */
   private <T> CompletableFuture<T> holdRequest(
-      long byteCount, Supplier<CompletableFuture<T>> handler) {
+      long searchId, long byteCount, Function<Runnable, CompletableFuture<T>> handler) {
     MemoryAccount memory =
         pool.openAccount("queueing the search", SearchQueue.QUEUED_REQUEST_BYTES);
     memory.reserve(byteCount);
-    return completedFuture(handler)
-        .thenCompose(Supplier::get)
-        .whenComplete((_, _) -> memory.close());
+    Runnable onStart = () -> memory.assignToRequest(searchId);
+    return completedFuture(onStart).thenCompose(handler).whenComplete((_, _) -> memory.close());
   }
 
   CompletableFuture<QueryResponse> executeQuery(NodeId coordinator, QueryRequest request) {
-    return submitQuery(coordinator, request, Function.identity());
+    return submitQuery(coordinator, request, () -> {}, Function.identity());
   }
 
   private <T> CompletableFuture<T> submitQuery(
-      NodeId coordinator, QueryRequest request, Function<QueryResponse, T> converter) {
+      NodeId coordinator,
+      QueryRequest request,
+      Runnable onStart,
+      Function<QueryResponse, T> converter) {
     return gate.submitQuery(
         request,
-        targetQueue -> enqueueQuery(targetQueue, coordinator, request, converter),
-        declined -> enqueueQuery(queue, coordinator, declined, Function.identity()));
+        targetQueue -> enqueueQuery(targetQueue, coordinator, request, onStart, converter),
+        declined -> enqueueQuery(queue, coordinator, declined, () -> {}, Function.identity()));
   }
 
   private <T> CompletableFuture<T> enqueueQuery(
       SearchQueue targetQueue,
       NodeId coordinator,
       QueryRequest request,
+      Runnable onStart,
       Function<QueryResponse, T> converter) {
     if (request.usesCache()) {
       grants.grant(coordinator);
@@ -166,6 +177,7 @@ final class SearchServer {
           if (isCancelled.getAsBoolean()) {
             throw SearchErrors.createCancelledError();
           }
+          onStart.run();
           try (MemoryAccount memory =
               pool.forRequest(request.searchId())
                   .openThreadAccount("collecting hits and aggregations")) {
@@ -186,7 +198,7 @@ final class SearchServer {
   }
 
   CompletableFuture<List<DocumentRead>> fetchDocuments(CancellableFetch fetch) {
-    return submitFetch(fetch, Function.identity());
+    return submitFetch(fetch, () -> {}, Function.identity());
   }
 
   private Supplier<@Nullable CedarlineException> createAbortCheck(CancellableFetch fetch) {
@@ -208,7 +220,7 @@ final class SearchServer {
   }
 
   private <T> CompletableFuture<T> submitFetch(
-      CancellableFetch fetch, Function<List<DocumentRead>, T> converter) {
+      CancellableFetch fetch, Runnable onStart, Function<List<DocumentRead>, T> converter) {
     SearchRequest search = fetch.request().detailedSearch();
     int shape =
         Integer.highestOneBit(fetch.request().items().size())
@@ -216,6 +228,7 @@ final class SearchServer {
     return scheduler.submitContinuation(
         shape,
         () -> {
+          onStart.run();
           try (MemoryAccount memory =
               pool.forRequest(fetch.searchId()).openThreadAccount("fetching the hits")) {
             return converter.apply(

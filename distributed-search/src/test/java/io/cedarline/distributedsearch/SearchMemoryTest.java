@@ -78,6 +78,11 @@ class SearchMemoryTest {
 
   /** The result has {@code keyCount} long keys for each document. */
   private CompletableFuture<SearchResponse> startAggregation(int keyCount, SearchOptions options) {
+    return startAggregation("{'match_all':{}}", keyCount, options);
+  }
+
+  private CompletableFuture<SearchResponse> startAggregation(
+      String query, int keyCount, SearchOptions options) {
     String children =
         IntStream.range(0, keyCount)
             .mapToObj(
@@ -87,8 +92,8 @@ class SearchMemoryTest {
             .collect(Collectors.joining(","));
     return cluster.startSearch(
         coordinator,
-        "{'size':0,'aggs':{'ranks':{'histogram':{'field':'rank','interval':1},'aggs':{%s}}}}"
-            .formatted(children),
+        "{'size':0,'query':%s,'aggs':{'ranks':{'histogram':{'field':'rank','interval':1},'aggs':{%s}}}}"
+            .formatted(query, children),
         options);
   }
 
@@ -157,6 +162,19 @@ class SearchMemoryTest {
   void refusesCollectionThatCanNeverFit() {
     assertFailure(
         startAggregation(6 * KEY_COUNT, UNCACHED), 413, "collecting hits and aggregations");
+  }
+
+  @Test
+  void parsedSearchDoesNotCountAsMemoryOfOtherSearches() {
+    // The remote node's error arrives before that of the coordinator's own shards.
+    coordinator.runtime.setServiceTime(WorkerPool.SEARCH, Duration.ofMillis(200));
+    String ranks =
+        IntStream.range(0, 60_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+
+    assertFailure(
+        startAggregation("{'terms':{'rank':[" + ranks + "]}}", 6 * KEY_COUNT, UNCACHED),
+        413,
+        "collecting hits and aggregations");
   }
 
   @Test

@@ -9,7 +9,7 @@ public final class MemoryAccount implements MemoryReservation, AutoCloseable {
   /** The pool is updated in multiples of this, so that small reservations do not contend. */
   private static final int BLOCK_BYTES = 16 << 10;
 
-  private final MemoryPool pool;
+  private MemoryPool pool;
   private final String purpose;
   private final long allowanceBytes;
   private long reservedBytes;
@@ -49,6 +49,14 @@ public final class MemoryAccount implements MemoryReservation, AutoCloseable {
     } finally {
       release(reservedBytes - initialBytes);
     }
+  }
+
+  /**
+   * Counts this account towards the 413 of the request {@code id} from now on, unless it already
+   * belongs to a request.
+   */
+  public synchronized void assignToRequest(long id) {
+    pool = pool.assignBytes(id, pooledBytes);
   }
 
   private void resize(long newBytes) {

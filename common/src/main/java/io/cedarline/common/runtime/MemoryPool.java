@@ -67,6 +67,17 @@ public final class MemoryPool {
     return usedBytes.get();
   }
 
+  /** Returns the view that holds {@code byteCount}, which were acquired from this one. */
+  MemoryPool assignBytes(long id, long byteCount) {
+    if (requestId != null) {
+      return this;
+    }
+    if (byteCount > 0) {
+      bytesByRequest.merge(id, byteCount, Long::sum);
+    }
+    return forRequest(id);
+  }
+
   void acquire(String purpose, long heldBytes, long byteCount) {
     if (requestId == null) {
       addUsedBytes(purpose, heldBytes, heldBytes, byteCount);
