@@ -13,6 +13,7 @@ import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.ShardRoute;
 import java.time.Duration;
@@ -55,6 +56,54 @@ class RefreshTest {
                 .toList())
         .map(cluster::await)
         .containsExactly(1L, 1L, 1L);
+  }
+
+  /** Occupies the indexing pool of every node for {@code delay}. */
+  private static void delayIndexing(SimulatedCluster cluster, Duration delay) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getRuntime().setServiceTime(WorkerPool.INDEXING, delay);
+      node.getRuntime().getExecutor(WorkerPool.INDEXING).execute(() -> {});
+      node.getRuntime().setServiceTime(WorkerPool.INDEXING, Duration.ofMillis(1));
+    }
+  }
+
+  @Test
+  void refreshWaitsPastTheLeasesUntilOneReplicaHasIndexed() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    IndexMetadata index = createIndex(cluster, "1s");
+    DocumentCoordinator documents = cluster.getProcess(1).getDocuments();
+    delayIndexing(cluster, Duration.ofSeconds(20));
+    cluster.await(write(cluster.getProcess(1), createIndexItem("items", "a", "{}", null)));
+
+    CompletableFuture<Integer> shortRefresh =
+        documents.makeSearchable(index, Duration.ofSeconds(8));
+    CompletableFuture<Integer> longRefresh =
+        documents.makeSearchable(index, Duration.ofSeconds(30));
+
+    assertThat(cluster.await(longRefresh)).isPositive();
+    assertThat(shortRefresh.exceptionNow()).hasMessageContaining("no replica of shard");
+    assertThat(cluster.await(countDocuments(cluster.getProcess(1), "items"))).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"IMMEDIATE", "WAIT_FOR"})
+  void writeThatNoReplicaHasIndexedIsNotReportedAsRefreshed(RefreshPolicy policy) {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    createIndex(cluster, "1s");
+    delayIndexing(cluster, Duration.ofMinutes(1));
+
+    WriteResult result =
+        cluster.await(
+            cluster
+                .getProcess(1)
+                .getDocuments()
+                .write(
+                    createIndexItem("items", "a", "{}", null),
+                    policy,
+                    Duration.ofSeconds(15),
+                    NO_CREDENTIAL_CHECK));
+
+    assertThat(result.refreshed()).isFalse();
   }
 
   @Test

@@ -57,6 +57,12 @@ public interface DocumentCoordinator {
   CompletableFuture<Integer> refresh(IndexMetadata index, Duration timeout);
 
   /**
+   * Like {@link #refresh}, which also completes if no replica of a shard can serve. This waits for
+   * one that can, and fails after {@code timeout}.
+   */
+  CompletableFuture<Integer> makeSearchable(IndexMetadata index, Duration timeout);
+
+  /**
    * Writes a batch of a by-query task, with one result per item, in order. Fingerprints omit the
    * preconditions, which the task chose and the client did not.
    *

@@ -31,6 +31,7 @@ import io.cedarline.shard.ShardView;
 import io.cedarline.shard.command.ShardCommand;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -106,22 +107,35 @@ public final class RefreshCoordinator {
     transport.register(CONFIRM, (_, confirmation) -> confirmLocally(confirmation));
   }
 
-  /** Refreshes all of {@code index} now. Completes with the number of replicas that confirmed. */
+  /**
+   * Refreshes all of {@code index} now. Completes with the number of replicas that confirmed, which
+   * is 0 for a shard whose replicas all lag too far to serve.
+   */
   public CompletableFuture<Integer> refresh(IndexMetadata index, Deadline deadline) {
-    return refresh(index, HashRange.ALL, RefreshPolicy.IMMEDIATE, deadline);
+    return refresh(index, HashRange.ALL, RefreshPolicy.IMMEDIATE, false, deadline);
   }
 
-  /** Completes with the number of replicas that confirmed. */
-  CompletableFuture<Integer> refresh(
+  /** Completes with the number of replicas that confirmed, which is at least 1 for each shard. */
+  CompletableFuture<Integer> makeSearchable(
       IndexMetadata index, HashRange range, RefreshPolicy policy, Deadline deadline) {
+    return refresh(index, range, policy, true, deadline);
+  }
+
+  private CompletableFuture<Integer> refresh(
+      IndexMetadata index,
+      HashRange range,
+      RefreshPolicy policy,
+      boolean requiresConfirmation,
+      Deadline deadline) {
     CompletableFuture<Integer> refresh =
         router
             .callLeaders(index.uuid(), range, BEGIN, _ -> policy, deadline.getRemaining())
-            .thenCompose(shards -> confirmMembers(index, shards, policy, deadline));
+            .thenCompose(
+                shards -> confirmMembers(index, shards, policy, requiresConfirmation, deadline));
     // A replica that misses its periodic refresh can only be waited out after a logged one.
     return policy == RefreshPolicy.WAIT_FOR
         ? refresh.exceptionallyCompose(
-            _ -> refresh(index, range, RefreshPolicy.IMMEDIATE, deadline))
+            _ -> refresh(index, range, RefreshPolicy.IMMEDIATE, requiresConfirmation, deadline))
         : refresh;
   }
 
@@ -129,10 +143,11 @@ public final class RefreshCoordinator {
       IndexMetadata index,
       List<ShardResult<Members>> shards,
       RefreshPolicy policy,
+      boolean requiresConfirmation,
       Deadline deadline) {
 
     boolean immediate = policy == RefreshPolicy.IMMEDIATE;
-    List<CompletableFuture<Boolean>> confirmations = new ArrayList<>();
+    List<CompletableFuture<Integer>> confirmedCounts = new ArrayList<>();
     CompletableFuture<ClusterState> latestState =
         shards.stream().anyMatch(shard -> shard.value().mayHaveChanged)
             ? metadata.readLatestState(deadline.getRemaining())
@@ -140,6 +155,7 @@ public final class RefreshCoordinator {
     for (ShardResult<Members> shard : shards) {
       Confirmation request =
           new Confirmation(shard.shardId(), index.definition().generation(), immediate);
+      List<CompletableFuture<Boolean>> confirmations = new ArrayList<>();
       Duration staleness = shard.value().longestLease;
       Map<NodeId, Duration> leases = new TreeMap<>();
       shard
@@ -166,9 +182,53 @@ public final class RefreshCoordinator {
             confirmNode(node, request, lapse, deadline)
                 .thenApply(confirmed -> confirmed && memberNodes.contains(node)));
       }
+      confirmedCounts.add(
+          Futures.collectAll(confirmations)
+              .thenApply(results -> Collections.frequency(results, true))
+              .thenCompose(
+                  count ->
+                      count == 0 && requiresConfirmation
+                          ? confirmAnyMember(memberNodes, request, deadline).thenApply(_ -> 1)
+                          : completedFuture(count)));
     }
-    return Futures.collectAll(confirmations)
-        .thenApply(results -> (int) results.stream().filter(confirmed -> confirmed).count());
+    return Futures.collectAll(confirmedCounts)
+        .thenApply(counts -> counts.stream().mapToInt(Integer::intValue).sum());
+  }
+
+  /** Waits past the leases for the first of {@code memberNodes} that can serve the refresh. */
+  private CompletableFuture<Void> confirmAnyMember(
+      List<NodeId> memberNodes, Confirmation request, Deadline deadline) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    EventLoop.Timer timer =
+        timers.schedule(
+            deadline.getRemaining(),
+            () ->
+                result.completeExceptionally(
+                    new CedarlineException(
+                        ErrorType.OUTCOME_UNKNOWN,
+                        "no replica of shard [%s] confirmed the refresh before its timeout"
+                            .formatted(request.shardId))));
+    memberNodes.forEach(node -> requestConfirmation(node, request, deadline, result));
+    return result.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /** Repeats {@code request} until {@code node} confirms it, or {@code result} is done. */
+  private void requestConfirmation(
+      NodeId node, Confirmation request, Deadline deadline, CompletableFuture<Void> result) {
+    if (result.isDone() || deadline.hasPassed()) {
+      return;
+    }
+    transport
+        .request(node, CONFIRM, request, deadline.getRemaining())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                result.complete(null);
+              } else {
+                timers.schedule(
+                    RETRY_DELAY, () -> requestConfirmation(node, request, deadline, result));
+              }
+            });
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.cedarline.writecoordination;
 
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.common.runtime.NodeRuntime;
@@ -102,5 +103,11 @@ public final class RoutedDocumentCoordinator implements DocumentCoordinator {
   @Override
   public CompletableFuture<Integer> refresh(IndexMetadata index, Duration timeout) {
     return refreshes.refresh(index, Deadline.after(clock, timeout));
+  }
+
+  @Override
+  public CompletableFuture<Integer> makeSearchable(IndexMetadata index, Duration timeout) {
+    return refreshes.makeSearchable(
+        index, HashRange.ALL, RefreshPolicy.IMMEDIATE, Deadline.after(clock, timeout));
   }
 }

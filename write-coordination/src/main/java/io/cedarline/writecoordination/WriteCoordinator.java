@@ -369,7 +369,7 @@ final class WriteCoordinator {
                   shard,
                   _ ->
                       refreshes
-                          .refresh(write.getIndex(), shard.range(), policy, deadline)
+                          .makeSearchable(write.getIndex(), shard.range(), policy, deadline)
                           .handle((_, failure) -> failure == null));
       results.add(refreshed.thenApply(confirmed -> createResult(write, confirmed)));
     }

@@ -63,7 +63,9 @@ public final class RefreshRoutes {
         .thenCompose(
             indices ->
                 Futures.collectAll(
-                        indices.stream().map(index -> documents.refresh(index, timeout)).toList())
+                        indices.stream()
+                            .map(index -> documents.makeSearchable(index, timeout))
+                            .toList())
                     .thenApply(
                         confirmedCounts ->
                             RestResponse.ofJson(
