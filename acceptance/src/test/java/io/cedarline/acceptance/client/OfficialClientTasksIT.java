@@ -62,6 +62,10 @@ class OfficialClientTasksIT {
                         .requestsPerSecond(0.001f)
                         .waitForCompletion(false))
             .task();
+    assertThat(taskId).matches("cedarline:[1-9][0-9]*");
+    String number = taskId.substring(taskId.indexOf(':') + 1);
+    var description = client.tasks().get(request -> request.taskId(number)).task();
+    assertThat(description.node() + ":" + description.id()).isEqualTo(taskId);
     assertThat(
             client
                 .updateByQueryRethrottle(

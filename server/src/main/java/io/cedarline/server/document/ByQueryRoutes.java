@@ -12,6 +12,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.security.Role;
 import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestRequest;
@@ -26,6 +27,7 @@ import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.server.index.IndexSelection;
 import io.cedarline.server.operations.ByQueryJson;
+import io.cedarline.server.operations.TaskIds;
 import io.cedarline.server.operations.TaskRoutes;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.writecoordination.RefreshPolicy;
@@ -39,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * {@code _update_by_query} and {@code _delete_by_query}, and the endpoints that throttle and cancel
  * them.
  */
-public record ByQueryRoutes(ByQueryService byQuery, TaskService tasks, NodeInfo localNode) {
+public record ByQueryRoutes(
+    ByQueryService byQuery, TaskService tasks, NodeInfo localNode, FeatureLevel featureLevel) {
   /** A running task keeps its request in the cluster state. */
   private static final int MAX_BODY_BYTES = 256 << 10;
 
@@ -115,7 +118,12 @@ public record ByQueryRoutes(ByQueryService byQuery, TaskService tasks, NodeInfo 
                             completed ->
                                 ByQueryJson.createResponse(completed, request.getPrincipal()))
                     : RestResponse.ofJson(
-                            200, Json.MAPPER.createObjectNode().put("task", task.id()))
+                            200,
+                            Json.MAPPER
+                                .createObjectNode()
+                                .put(
+                                    "task",
+                                    TaskIds.addPrefix(task.id(), featureLevel.getCommitted())))
                         .toFuture());
   }
 
@@ -217,28 +225,29 @@ public record ByQueryRoutes(ByQueryService byQuery, TaskService tasks, NodeInfo 
     }
     return byQuery
         .rethrottleTask(
-            request.getPathParameter("task"),
+            TaskIds.removePrefix(request.getPathParameter("task")),
             parseRate(request.getParameters()),
             MetadataClient.DEFAULT_TIMEOUT)
-        .thenApply(this::renderByNode);
+        .thenApply(task -> renderByNode(task, request));
   }
 
   private CompletableFuture<RestResponse> cancelTask(RestRequest request) {
     request.getPrincipal().checkRole(Role.READ);
     boolean waits = request.getParameters().getBoolean("wait_for_completion", false);
     return byQuery
-        .cancelTask(request.getPathParameter("task"), MetadataClient.DEFAULT_TIMEOUT)
+        .cancelTask(
+            TaskIds.removePrefix(request.getPathParameter("task")), MetadataClient.DEFAULT_TIMEOUT)
         .thenCompose(
             task ->
                 waits ? awaitCompletion(task, request) : CompletableFuture.completedFuture(task))
-        .thenApply(this::renderByNode);
+        .thenApply(task -> renderByNode(task, request));
   }
 
   /**
    * OpenSearch groups tasks by node. A task here belongs to none, so it is listed under the local
    * one.
    */
-  private RestResponse renderByNode(Task task) {
+  private RestResponse renderByNode(Task task, RestRequest request) {
     ObjectNode body = Json.MAPPER.createObjectNode();
     String name = localNode.id().toString();
     ObjectNode node =
@@ -246,7 +255,7 @@ public record ByQueryRoutes(ByQueryService byQuery, TaskService tasks, NodeInfo 
             .putObject(name)
             .put("name", name)
             .put("transport_address", localNode.address());
-    node.putObject("tasks").set(task.id(), TaskRoutes.describeTask(task));
+    node.putObject("tasks").set(request.getPathParameter("task"), TaskRoutes.describeTask(task));
     return RestResponse.ofJson(200, body);
   }
 }

@@ -124,7 +124,10 @@ public record TaskRoutes(TaskService tasks) {
   private CompletableFuture<RestResponse> getTask(RestRequest request) {
     Duration timeout = parseTimeout(request);
     boolean waits = request.getParameters().getBoolean("wait_for_completion", false);
-    return awaitTask(request.getPathParameter("task"), waits ? timeout : Duration.ZERO, request);
+    return awaitTask(
+        TaskIds.removePrefix(request.getPathParameter("task")),
+        waits ? timeout : Duration.ZERO,
+        request);
   }
 
   private CompletableFuture<RestResponse> awaitTask(
@@ -173,7 +176,7 @@ public record TaskRoutes(TaskService tasks) {
     return body;
   }
 
-  /** opensearch-java requires the constant fields. A task belongs to no node. */
+  /** opensearch-java requires the constant fields. */
   public static ObjectNode describeTask(Task task) {
     long endMillis = Objects.requireNonNullElse(task.endMillis(), System.currentTimeMillis());
     ObjectNode description =
@@ -191,7 +194,7 @@ public record TaskRoutes(TaskService tasks) {
     }
     description
         .put("type", "persistent")
-        .put("node", "")
+        .put("node", TaskIds.NODE)
         .put("cancellable", task.byQuery() != null)
         .putObject("headers");
     if (task.byQuery() != null) {

@@ -19,4 +19,11 @@ class TaskRoutesTest {
       String taskId, String userAgent, String expected) {
     assertThat(TaskRoutes.formatId(taskId, userAgent)).isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"3, 17", "4, cedarline:17"})
+  void idHasANodePrefixOnceEveryNodeAcceptsIt(int featureLevel, String expected) {
+    assertThat(TaskIds.addPrefix("17", featureLevel)).isEqualTo(expected);
+    assertThat(TaskIds.removePrefix(expected)).isEqualTo("17");
+  }
 }
