@@ -67,6 +67,8 @@ public record CompletionOptions(
           contextOptions.getList(context.getKey(), value -> parseContext(context.getKey(), value)));
     }
     QueryLimits.checkLimit("the number of [contexts]", contexts.size(), MAX_CONTEXT_COUNT);
+    // Each node returns its best [size] completions, so more candidates would change no result.
+    options.getInt("shard_size", 1, 1);
     CompletionOptions result =
         new CompletionOptions(
             options.requireString("field"),

@@ -117,6 +117,19 @@ class CompletionTest {
   }
 
   @Test
+  void shardSizeChangesNoResult() {
+    try (TestShards shards = new TestShards(directory, SCHEMA, 1)) {
+      putInput(shards, "1", "phono", 1);
+      putInput(shards, "2", "phone", 2);
+      shards.refresh();
+      assertThat(
+              findCompletions(
+                  shards, "{'prefix':'ph','completion':{'field':'plain','shard_size':1}}"))
+          .containsExactly("phone=2", "phono=1");
+    }
+  }
+
+  @Test
   void contextsFilterAndBoost() {
     try (TestShards shards = new TestShards(directory, SCHEMA, 1)) {
       shards.upsert("1", TestSchemas.parseJson("{'scoped':['Lamp','Large lamp'],'shop':'home'}"));
