@@ -20,6 +20,9 @@ final class Recovering implements Role {
   /** The members of every membership seen so far; the local one may be out of date. */
   private final Set<ReplicaId> peers = new TreeSet<>();
 
+  /** Such a member never campaigns or votes, and never becomes a voter. */
+  private final Set<ReplicaId> searchReplicas = new TreeSet<>();
+
   private int elapsedTicks;
   private boolean requestsDue = true;
 
@@ -51,6 +54,7 @@ final class Recovering implements Role {
   private void addMembers(Membership membership) {
     addPeers(membership.getMembers());
     addPeers(membership.previousVoters());
+    searchReplicas.addAll(membership.searchReplicas());
   }
 
   private void addPeers(List<ReplicaId> replicas) {
@@ -80,7 +84,7 @@ final class Recovering implements Role {
         && QuorumRules.isRecoveryQuorum(findLatestMembership(), state.id, responses.keySet())) {
       // A peer that has not responded may be a candidate that holds a forgotten vote. Its pre-vote
       // brought a majority to the term before its own, so it is at most one term ahead.
-      return finishRecovery(1);
+      return finishRecovery(mayHaveVotedForSilentPeer() ? 1 : 0);
     }
     if (requestsDue) {
       requestsDue = false;
@@ -88,6 +92,12 @@ final class Recovering implements Role {
       peers.forEach(peer -> state.send(peer, new RecoveryRequest(state.getTerm(), state.nonce)));
     }
     return this;
+  }
+
+  private boolean mayHaveVotedForSilentPeer() {
+    return !searchReplicas.contains(state.id)
+        && peers.stream()
+            .anyMatch(peer -> !responses.containsKey(peer) && !searchReplicas.contains(peer));
   }
 
   /** Returns the membership of the most up-to-date log, among the local one and those reported. */

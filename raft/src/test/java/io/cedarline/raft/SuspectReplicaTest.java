@@ -73,6 +73,37 @@ class SuspectReplicaTest {
     assertThat(leader.isLeader()).isTrue();
   }
 
+  private TestReplica addSearchReplica() {
+    ReplicaId id = group.createReplicaId();
+    leader.run(node -> node.proposeMembership(leader.log.getMembership().withSearchReplica(id)));
+    group.scheduler.runFor(SETTLING_TIME);
+    group.copyReplica(leader, id, Duration.ZERO);
+    group.scheduler.runFor(SETTLING_TIME);
+    return group.replicas.get(id);
+  }
+
+  private void assertRebootKeepsTheLeader(TestReplica replica) {
+    long term = leader.node.getTerm();
+    replica.crash();
+    replica.start(true);
+    group.scheduler.runFor(SETTLING_TIME);
+    assertThat(replica.node.isSuspect()).isFalse();
+    assertThat(leader.node.getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void recoveryOfASearchReplicaWithoutOneVoterKeepsTheLeader() {
+    TestReplica searchReplica = addSearchReplica();
+    second.crash();
+    assertRebootKeepsTheLeader(searchReplica);
+  }
+
+  @Test
+  void recoveryOfAVoterWithoutASearchReplicaKeepsTheLeader() {
+    addSearchReplica().crash();
+    assertRebootKeepsTheLeader(first);
+  }
+
   @Test
   void powerLossOfAllReplicasNeedsAllOfThemBack() {
     group.replicas.values().forEach(TestReplica::crash);
