@@ -1,12 +1,19 @@
 # core-90: a shard stays leaderless if one of two voters is wiped during its split
 
-Open. Seed 811 of `ClusterSimulationTest` shows it; it has not been tried on real processes, or against 0.4.0.
+Found by seed 811 of `ClusterSimulationTest`. It was not tried on real processes.
 
-A drain leaves a shard with two voters while it splits, and one of them is wiped. The cluster state then routes to the two children. The other voter
-still has the parent, with 366 entries of which it knows 362 to be committed, and never gets a leader. Writes get 503 until the simulation gives up.
+- **Symptom.** A drain leaves a shard with two voters while it splits, and one of them is wiped. The cluster state routes to the children. The other voter
+  still has the parent, with 366 entries of which it knows 362 to be committed, and never gets a leader.
+- **Cause.** The lost voter had applied and reported the split. Its node then asks the peer only about the routed shards, which the peer lacks.
+- **Fix.** If the peer lacks the shard, `LostVoterRestorer` asks which ancestor it holds, and restores the voter in that group under the same conditions.
+  The two elect a leader, which commits the split again. That equals one disk that was rolled back to before the split, which the suspect rule covers.
+- **Test.** `LostVoterTest.voterIsRestoredFromAPeerThatHasNotAppliedASplit` gets 503 without the fix. Seed 811 passes with this change alone.
+- **Cost.** The RPC `replication/find-owner`, from feature level 4. Below it, the shard waits until the level is raised.
 
-The likely cause, read in the code: `LostVoterReconciler` restores the lost voter of each route, and no route names the parent any more. The survivor
-needs that voter to commit the split. A fix could restore the voter of the ancestor that the peer still hosts.
+| Other option | Why not |
+|---|---|
+| Compute the ancestor | Ranges of odd size make it ambiguous, and the cluster state does not keep the first shard count. |
+| The peer commits its split entry because the route shows the split | The route does not say which entry was committed. After a joint membership, the peer's may be a stale one. |
 
-The test is `ClusterSimulationTest.splitOutlastsTheLossOfOneOfTwoVoters`, which is expected to fail. Any change of the code can change what its seed
-does, so the first step of a fix is a scripted test.
+**Not covered**, by the code: the lost voter's node still holds a `FAILED` replica, or one of an earlier identity, on the other side of the split than its peer.
+Its range is then in use, so nothing is restored until the operator empties that disk.

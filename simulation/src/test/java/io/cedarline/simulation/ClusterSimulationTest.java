@@ -12,20 +12,11 @@ class ClusterSimulationTest {
   private static final Set<String> EXCLUDED_ACTIONS =
       Set.of(System.getProperty("without", "").split(","));
 
-  private static final long WIPED_VOTER_SEED = 811;
   private static final long STALLED_SEARCH_SEED = 1117;
 
   /** These seeds of the default range run in the tests that are expected to fail. */
   private static final Set<Long> KNOWN_ISSUE_SEEDS =
-      System.getProperty("seeds") == null
-          ? Set.of(WIPED_VOTER_SEED, STALLED_SEARCH_SEED)
-          : Set.of();
-
-  @Test
-  @KnownIssue(id = "core-90", message = "a write does not finish")
-  void splitOutlastsTheLossOfOneOfTwoVoters() {
-    new ClusterSimulation(WIPED_VOTER_SEED, Set.of()).run();
-  }
+      System.getProperty("seeds") == null ? Set.of(STALLED_SEARCH_SEED) : Set.of();
 
   @Test
   @KnownIssue(id = "search-42", message = "answers no search")

@@ -147,6 +147,39 @@ class LostVoterTest {
     }
   }
 
+  /** The added node leads and splits, while its peer applies no entry. */
+  @Test
+  void voterIsRestoredFromAPeerThatHasNotAppliedASplit() {
+    addedNode.start();
+    cluster.awaitStatus(HealthStatus.GREEN);
+    SimulatedNode peer = cluster.getNode(0);
+    ShardId parent = fixture.getRoutes().getFirst().shardId();
+    peer.getProcess()
+        .getReplication()
+        .transferLeadership(
+            parent, PlacementFixture.getShardReplicas(addedNode).getFirst().replicaId());
+    cluster.runFor(Duration.ofSeconds(1));
+    peer.getOverloadFlag().set(true);
+    cluster.await(
+        fixture
+            .getProcess()
+            .getTasks()
+            .startReshard(PlacementFixture.INDEX, 4, SimulatedCluster.TIMEOUT));
+    cluster.awaitState(state -> !state.routes().containsKey(parent));
+    addedNode.losePower();
+    addedNode.wipeDisk();
+    // The restart lowers the peer's commit index.
+    peer.kill();
+    peer.getOverloadFlag().set(false);
+    peer.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(peer.getLogStore().getGroups().keySet()).contains(parent);
+
+    addedNode.start();
+
+    checkRecovery();
+  }
+
   private void checkRecovery() {
     fixture.writeDocuments(10);
     cluster.awaitStatus(HealthStatus.GREEN);

@@ -54,6 +54,14 @@ final class HostProtocol {
           Codec.ofJson(SolePeerRequest.class),
           Codec.ofJson(Boolean.class));
 
+  /** Returns the ancestor of a shard that the receiver holds, or else that shard. Needs level 4. */
+  static final Rpc<ShardId, ShardId> FIND_OWNER =
+      new Rpc<>(
+          "replication/find-owner",
+          Lane.CONTROL,
+          new Codec<>(ShardId::write, ShardId::read),
+          new Codec<>(ShardId::write, ShardId::read));
+
   static final Rpc<CopyOffer, Empty> OFFER_COPY =
       new Rpc<>("replication/offer-copy", Lane.CONTROL, Codec.ofJson(CopyOffer.class), Empty.CODEC);
 

@@ -175,6 +175,8 @@ public final class LocalReplicationHost implements ReplicationHost {
         HostProtocol.CONFIRM_SOLE_PEER,
         controlLoop,
         (_, request) -> restorer.confirmSolePeer(request));
+    context.registerOnLoop(
+        HostProtocol.FIND_OWNER, controlLoop, (_, shardId) -> restorer.findOwner(shardId));
     context.registerOnLoop(HostProtocol.OFFER_COPY, controlLoop, this::handleCopyOffer);
     context.registerOnLoop(
         HostProtocol.JOIN,

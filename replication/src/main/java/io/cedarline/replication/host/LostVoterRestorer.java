@@ -6,6 +6,8 @@ import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.raft.HardState;
 import io.cedarline.replication.group.NodeContext;
 import io.cedarline.replication.host.HostProtocol.SolePeerRequest;
@@ -33,6 +35,33 @@ record LostVoterRestorer(
     if (!canRestore(shardId, voter)) {
       return CompletableFuture.completedFuture(null);
     }
+    return copyFromSolePeer(shardId, voter, peer)
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof CedarlineException error
+                        && error.getType().equals(ErrorType.RESOURCE_NOT_FOUND)
+                        && context.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.FOURTH
+                    ? restoreInAncestor(shardId, voter, peer)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * The lost voter may have applied and reported a split that {@code peer} does not know to be
+   * committed. The two then need a leader of the ancestor, which commits that split again.
+   */
+  private CompletableFuture<Void> restoreInAncestor(ShardId shardId, ReplicaId voter, NodeId peer) {
+    return context
+        .transport()
+        .request(peer, HostProtocol.FIND_OWNER, shardId, TIMEOUT)
+        .thenComposeAsync(
+            owner ->
+                owner.isAncestorOf(shardId) && lifecycle.canCreateMember(owner, voter)
+                    ? copyFromSolePeer(owner, voter, peer)
+                    : CompletableFuture.completedFuture(null),
+            controlLoop);
+  }
+
+  private CompletableFuture<Void> copyFromSolePeer(ShardId shardId, ReplicaId voter, NodeId peer) {
     SolePeerRequest request = new SolePeerRequest(shardId, voter);
     return requestConfirmation(peer, request)
         .thenComposeAsync(
@@ -69,6 +98,12 @@ record LostVoterRestorer(
                         .formatted(peer, request.shardId()));
               }
             });
+  }
+
+  /** Yields {@code shardId} itself unless this node holds an ancestor of it. */
+  CompletableFuture<ShardId> findOwner(ShardId shardId) {
+    ReplicaSlot owner = table.findOwner(shardId);
+    return CompletableFuture.completedFuture(owner == null ? shardId : owner.shardId);
   }
 
   CompletableFuture<Boolean> confirmSolePeer(SolePeerRequest request) {
