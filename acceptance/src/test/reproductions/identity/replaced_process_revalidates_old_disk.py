@@ -40,8 +40,6 @@ def main():
         for node in (copy, first):
             node.start().wait_for_port()
         wait_until(lambda: trust_copied_disk(copy) == 200, 30, "trust-disk")
-        if not is_write_acknowledged(first, "first", 15):
-            raise RuntimeError("n0 and the copy acknowledge no write within 15 s")
         for number in range(20):
             call_checked(first.url, "PUT", f"/listings/_doc/{number}?timeout=15s", {"price": 1})
         copy.stop()

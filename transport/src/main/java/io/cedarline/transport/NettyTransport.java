@@ -253,6 +253,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public boolean isConnecting(NodeId target) {
+    PeerLink peer = peers.get(target);
+    return peer != null && !target.equals(config.localNode()) && peer.getConnector().isConnecting();
+  }
+
+  @Override
   public OptionalInt findNegotiatedLevel(NodeId target) {
     PeerLink peer = peers.get(target);
     return peer == null ? OptionalInt.empty() : peer.findNegotiatedLevel();

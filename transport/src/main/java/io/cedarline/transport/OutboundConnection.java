@@ -433,6 +433,7 @@ final class OutboundConnection {
         return;
       }
       accepted = true;
+      connector.recordHandshake();
       peerIdentity = acceptance.identity();
       negotiatedVersion = OptionalInt.of(acceptance.version());
       lastFailure = "";

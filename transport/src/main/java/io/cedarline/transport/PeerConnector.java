@@ -13,6 +13,8 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,7 +41,9 @@ final class PeerConnector {
   private final AtomicReference<HostAndPort> selectedAddress;
   private final AddressFinder addressFinder;
   private final AtomicLong nextLookupNanos = new AtomicLong(System.nanoTime());
+  private final Set<HostAndPort> failedAddresses = ConcurrentHashMap.newKeySet();
   private volatile @Nullable HostAndPort reportedAddress;
+  private volatile boolean hasConnected;
 
   PeerConnector(
       TransportConfig config,
@@ -83,8 +87,18 @@ final class PeerConnector {
         .toList();
   }
 
+  /** See {@code Transport.isConnecting}. */
+  boolean isConnecting() {
+    return !hasConnected && !failedAddresses.containsAll(listAddresses());
+  }
+
+  void recordHandshake() {
+    hasConnected = true;
+  }
+
   /** Selects the next address, unless another lane has already left {@code failedAddress}. */
   void skipAddress(HostAndPort failedAddress) {
+    failedAddresses.add(failedAddress);
     List<HostAndPort> addresses = listAddresses();
     HostAndPort next = addresses.get((addresses.indexOf(failedAddress) + 1) % addresses.size());
     selectedAddress.updateAndGet(selected -> selected.equals(failedAddress) ? next : selected);

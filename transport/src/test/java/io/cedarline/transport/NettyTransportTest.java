@@ -223,11 +223,25 @@ class NettyTransportTest {
     try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       NettyTransport caller = createTransport("test", CLIENT, Duration.ofMillis(20));
       caller.setAddress(SERVER, "127.0.0.1:" + silent.getLocalPort());
+      assertThat(caller.isConnecting(SERVER)).isTrue();
       TransportException failure =
           awaitFailure(caller.request(SERVER, WRITE, "", LONG), TransportException.class);
       assertThat(failure).hasMessageContaining("no answer");
       assertThat(failure.isPossiblyDelivered()).isFalse();
+      assertThat(caller.isConnecting(SERVER)).isFalse();
     }
+  }
+
+  @Test
+  void isConnectingOnlyUntilTheFirstHandshake() {
+    server.register(WRITE, (_, text) -> completedFuture(text));
+    client.setAddress(CLIENT, serverAddress);
+    assertThat(client.isConnecting(CLIENT)).isFalse();
+    assertThat(client.isConnecting(SERVER)).isTrue();
+
+    client.request(SERVER, WRITE, "", LONG).join();
+
+    assertThat(client.isConnecting(SERVER)).isFalse();
   }
 
   private String requestUntilSuccess(String text) {

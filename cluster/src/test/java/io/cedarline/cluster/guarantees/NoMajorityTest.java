@@ -137,6 +137,19 @@ class NoMajorityTest {
   }
 
   @Test
+  void silenceThatHasEndedCausesNoRefusalInALaterPause() {
+    SimulatedNode leader = startUnreplicatedShard();
+    cluster.getNetwork().isolate(leader.getId());
+    assertWrite("sent", 504, 2_500);
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    pauseFor(leader, Duration.ofMillis(100));
+
+    assertWrite("delayed", 200, 1_000);
+  }
+
+  @Test
   void firstWriteIsRefusedAtOnceIfTheClusterStateKnowsTheLoss() {
     cluster = SimulatedCluster.start(1, 5);
     GuaranteeFixture fixture =

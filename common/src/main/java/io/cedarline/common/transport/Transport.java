@@ -42,6 +42,14 @@ public interface Transport {
     return OptionalInt.empty();
   }
 
+  /**
+   * Returns whether no handshake with {@code target} has succeeded since its address was set, and
+   * one of its possible addresses has not failed yet.
+   */
+  default boolean isConnecting(NodeId target) {
+    return false;
+  }
+
   /** Returns the nodes whose address is known, from {@link #setAddress} or from their handshake. */
   default List<NodeId> listKnownNodes() {
     return List.of();

@@ -35,8 +35,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderDirectory {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FOLLOW_UP_INTERVAL = Duration.ofMillis(200);
 
+  /** How long a silent node is still probed after the last probe that a tracker has sent it. */
+  private static final Duration FOLLOW_UP_PERIOD = Duration.ofSeconds(30);
+
+  private final Clock clock;
   private final ProbeHistory probes;
+  private final Map<NodeId, Deadline> followUpDeadlines = new ConcurrentHashMap<>();
   private final Transport transport;
   private final EventLoop timers;
   private final Supplier<ClusterState> stateSupplier;
@@ -44,6 +50,7 @@ public final class LeaderDirectory {
 
   public LeaderDirectory(
       Clock clock, Transport transport, EventLoop timers, Supplier<ClusterState> stateSupplier) {
+    this.clock = clock;
     probes = new ProbeHistory(clock);
     this.transport = transport;
     this.timers = timers;
@@ -219,7 +226,27 @@ public final class LeaderDirectory {
   }
 
   CompletableFuture<Reply<Empty>> probe(NodeId node, ShardId shardId) {
-    probes.recordProbe(node);
+    if (followUpDeadlines.put(node, Deadline.after(clock, FOLLOW_UP_PERIOD)) == null) {
+      timers.schedule(FOLLOW_UP_INTERVAL, () -> probeWhileSilent(node));
+    }
+    return sendProbe(node, shardId);
+  }
+
+  /** Keeps a silence current between calls, so that the next call can be refused at once. */
+  private void probeWhileSilent(NodeId node) {
+    if (followUpDeadlines.computeIfPresent(
+            node, (_, deadline) -> probes.isSilent(node) && !deadline.hasPassed() ? deadline : null)
+        != null) {
+      sendProbe(node, ShardId.METADATA);
+      timers.schedule(FOLLOW_UP_INTERVAL, () -> probeWhileSilent(node));
+    }
+  }
+
+  private CompletableFuture<Reply<Empty>> sendProbe(NodeId node, ShardId shardId) {
+    // A probe that waits for the first handshake shows nothing about the node.
+    if (!transport.isConnecting(node)) {
+      probes.recordProbe(node);
+    }
     return transport
         .request(node, LeaderEndpoint.PROBE, new Envelope<>(shardId, Empty.INSTANCE), PROBE_TIMEOUT)
         .thenApply(

@@ -14,8 +14,8 @@ final class ProbeHistory {
   /** Longer than an election and an ordinary pause, which requests wait for. */
   static final Duration LIVE_NODE_TIMEOUT = Duration.ofSeconds(2);
 
-  /** After this time without a probe, a node's earlier silence no longer counts. */
-  private static final Duration RETENTION = Duration.ofSeconds(30);
+  /** A longer gap between probes ends a silence, because the node may have returned meanwhile. */
+  private static final Duration MAX_PROBE_GAP = Duration.ofSeconds(1);
 
   private record Silence(long firstProbeNanos, long lastProbeNanos) {}
 
@@ -52,6 +52,10 @@ final class ProbeHistory {
     returnedNodes.removeIf(state::isLive);
   }
 
+  boolean isSilent(NodeId node) {
+    return findSilence(node).isPresent();
+  }
+
   /** One unanswered probe suffices for a node that the metadata leader does not hear either. */
   boolean isUnreachable(NodeId node, ClusterState state) {
     long timeoutNanos =
@@ -63,6 +67,6 @@ final class ProbeHistory {
 
   private Optional<Silence> findSilence(NodeId node) {
     return Optional.ofNullable(silences.get(node))
-        .filter(silence -> clock.getNanoTime() - silence.lastProbeNanos < RETENTION.toNanos());
+        .filter(silence -> clock.getNanoTime() - silence.lastProbeNanos < MAX_PROBE_GAP.toNanos());
   }
 }
