@@ -3,7 +3,6 @@ package io.cedarline.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.runtime.ThreadPriority;
-import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.common.simulation.SeedRange;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -12,18 +11,6 @@ class ClusterSimulationTest {
   private static final Set<String> EXCLUDED_ACTIONS =
       Set.of(System.getProperty("without", "").split(","));
 
-  private static final long STALLED_SEARCH_SEED = 1117;
-
-  /** These seeds of the default range run in the tests that are expected to fail. */
-  private static final Set<Long> KNOWN_ISSUE_SEEDS =
-      System.getProperty("seeds") == null ? Set.of(STALLED_SEARCH_SEED) : Set.of();
-
-  @Test
-  @KnownIssue(id = "search-42", message = "answers no search")
-  void everyNodeAnswersASearchAfterTheFaults() {
-    new ClusterSimulation(STALLED_SEARCH_SEED, Set.of()).run();
-  }
-
   @Test
   void invariantsHoldUnderRandomFaults() {
     SeedRange.fromProperty("1..3000")
@@ -31,9 +18,7 @@ class ClusterSimulationTest {
             seed -> {
               // At normal priority, it starves the paced tasks of the real-process tests beside it.
               ThreadPriority.lowerCurrentThread();
-              if (!KNOWN_ISSUE_SEEDS.contains(seed)) {
-                new ClusterSimulation(seed, EXCLUDED_ACTIONS).run();
-              }
+              new ClusterSimulation(seed, EXCLUDED_ACTIONS).run();
             });
   }
 
