@@ -8,6 +8,7 @@ import io.cedarline.metadata.state.NodeInfo;
 import io.cedarline.metadata.state.NodeMetadata;
 import io.cedarline.metadata.state.NodeRole;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Marks the nodes whose delays far exceed those of the others. A load or a disk type that slows all
- * nodes marks none. The metadata group's loop owns the state. See journal/slow-nodes.md.
+ * Marks the nodes whose delays far exceed those of the others with the same main role. A load or a
+ * disk type that slows all of them marks none. The metadata group's loop owns the state. See
+ * journal/slow-nodes.md.
  */
 final class SlowNodeDetector {
   /** A slow node's delay is at least this multiple of the median. */
@@ -34,7 +37,16 @@ final class SlowNodeDetector {
   /** A node may be fast only because it leads nothing, so each relapse multiplies its period. */
   private static final int RELAPSE_FACTOR = 4;
 
-  private record Criterion(ToLongFunction<NodeDelays> getMicros, long minMicros, String subject) {}
+  private record Criterion(ToLongFunction<NodeDelays> getMicros, long minMicros, String subject) {
+    long selectMicros(Sample sample) {
+      return getMicros.applyAsLong(sample.delays);
+    }
+  }
+
+  private record Sample(NodeId node, NodeRole role, NodeDelays delays) {}
+
+  private static final Criterion DISK =
+      new Criterion(NodeDelays::syncMicros, 80_000, "its disk delays log writes");
 
   private static final List<Criterion> CRITERIA =
       List.of(
@@ -42,7 +54,7 @@ final class SlowNodeDetector {
               NodeDelays::schedulingMicros,
               MIN_SCHEDULING_DELAY_MICROS,
               "pauses or a lack of CPU delay its threads"),
-          new Criterion(NodeDelays::syncMicros, 80_000, "its disk delays log writes"));
+          DISK);
 
   /** The node stays slow until {@code end}, which is {@code period} after its last high delay. */
   private record Recovery(Duration period, Deadline end) {}
@@ -73,34 +85,43 @@ final class SlowNodeDetector {
 
   private static Map<NodeId, String> findOutliers(
       ClusterState state, Collection<NodeReport> reports) {
-    Map<NodeId, NodeDelays> delaysByNode = new HashMap<>();
+    List<Sample> samples = new ArrayList<>();
     for (NodeReport report : reports) {
       NodeDelays delays = report.delays();
       if (delays != null) {
-        // A dedicated manager's only load is the leadership, and a transfer would add to it.
-        boolean isDedicated = report.node().listRoles().equals(List.of(NodeRole.CLUSTER_MANAGER));
-        delaysByNode.put(
-            report.node().id(), isDedicated ? new NodeDelays(0, delays.syncMicros()) : delays);
+        samples.add(new Sample(report.node().id(), selectMainRole(report.node()), delays));
       }
     }
     Map<NodeId, String> reasons = new HashMap<>();
-    for (Criterion criterion : CRITERIA) {
-      long[] sorted =
-          delaysByNode.values().stream().mapToLong(criterion.getMicros).sorted().toArray();
-      delaysByNode.forEach(
-          (node, delays) -> {
-            long medianMicros = sorted[(sorted.length - 1) / 2];
-            long limitMicros = Math.max(criterion.minMicros, OUTLIER_FACTOR * medianMicros);
-            long micros = criterion.getMicros.applyAsLong(delays);
-            if (micros >= (state.isSlow(node) ? limitMicros / 2 : limitMicros)) {
-              reasons.putIfAbsent(
-                  node,
-                  "%s by %d ms, against %d ms on the median node"
-                      .formatted(criterion.subject, micros / 1000, medianMicros / 1000));
-            }
-          });
+    for (NodeRole role : NodeRole.ALL) {
+      List<Sample> candidates = samples.stream().filter(sample -> sample.role == role).toList();
+      // No other node could take the leaderships of the only data node.
+      List<Sample> peers = candidates.size() > 1 || role == NodeRole.DATA ? candidates : samples;
+      // A dedicated manager's only load is the leadership, and a transfer would add to it.
+      for (Criterion criterion : role == NodeRole.CLUSTER_MANAGER ? List.of(DISK) : CRITERIA) {
+        long[] sorted = peers.stream().mapToLong(criterion::selectMicros).sorted().toArray();
+        for (Sample sample : candidates) {
+          long medianMicros = sorted[(sorted.length - 1) / 2];
+          long limitMicros = Math.max(criterion.minMicros, OUTLIER_FACTOR * medianMicros);
+          long micros = criterion.selectMicros(sample);
+          if (micros >= (state.isSlow(sample.node) ? limitMicros / 2 : limitMicros)) {
+            reasons.putIfAbsent(
+                sample.node,
+                "%s by %d ms, against %d ms on the median node"
+                    .formatted(criterion.subject, micros / 1000, medianMicros / 1000));
+          }
+        }
+      }
     }
     return reasons;
+  }
+
+  /** Returns the role that causes most of the load of {@code node}. */
+  private static NodeRole selectMainRole(NodeInfo node) {
+    return Stream.of(NodeRole.DATA, NodeRole.SEARCH)
+        .filter(node.listRoles()::contains)
+        .findFirst()
+        .orElse(NodeRole.CLUSTER_MANAGER);
   }
 
   /** A slow node keeps its first reason, so that the cluster state changes only twice. */
