@@ -2,14 +2,15 @@ package io.cedarline.cluster;
 
 import io.cedarline.common.id.NodeId;
 import io.cedarline.metadata.placement.PlacementSettings;
+import io.cedarline.metadata.placement.RoleGuard;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.NodeRole;
-import io.cedarline.metadata.state.ShardRoute;
 import io.cedarline.replication.ReplicationSettings;
 import io.cedarline.shard.ShardOptions;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +49,9 @@ public record ClusterConfig(
 
   /** Throws if {@code state} gives {@code node} a voter for which it lacks the role. */
   void checkRoles(NodeId node, ClusterState state) {
-    for (ShardRoute route : state.routes().values()) {
-      NodeRole role = NodeRole.getVoterRole(route.shardId());
-      if (!roles.contains(role) && route.getVoterNodes().contains(node)) {
-        throw new IllegalArgumentException(
-            "[roles] lacks [%s], but node [%s] is a voter of [%s]; start it with that role and drain it first"
-                .formatted(role, node, route.shardId()));
-      }
+    Optional<String> problem = RoleGuard.findVoterWithoutRole(state, node, roles);
+    if (problem.isPresent()) {
+      throw new IllegalArgumentException(problem.get());
     }
   }
 

@@ -17,6 +17,7 @@ import io.cedarline.metadata.group.MetadataProtocol.Submission;
 import io.cedarline.metadata.group.MetadataProtocol.SubmissionResult;
 import io.cedarline.metadata.group.MetadataProtocol.Update;
 import io.cedarline.metadata.index.ReplaceDefinitions;
+import io.cedarline.metadata.placement.RoleGuard;
 import io.cedarline.metadata.routing.Failures;
 import io.cedarline.metadata.routing.NodeQueries;
 import io.cedarline.metadata.state.ClusterState;
@@ -150,6 +151,7 @@ final class MetadataLeader {
 
   CompletableFuture<Update> handleHeartbeat(Heartbeat heartbeat) {
     LocalState.checkSameCluster(image.getState(), heartbeat.known().clusterUuid());
+    RoleGuard.checkRegistration(image.getState(), heartbeat.report().node());
     monitor.recordReport(heartbeat.report());
     publisher.recordVersion(heartbeat.report().node().id(), heartbeat.known().version());
     // The answer renews the sender's lease, which a deposed leader must not do.

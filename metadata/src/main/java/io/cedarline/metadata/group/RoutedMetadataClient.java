@@ -9,6 +9,7 @@ import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.RequestAge;
 import io.cedarline.metadata.group.MetadataProtocol.Heartbeat;
@@ -16,6 +17,7 @@ import io.cedarline.metadata.group.MetadataProtocol.Rejection;
 import io.cedarline.metadata.group.MetadataProtocol.StateVersion;
 import io.cedarline.metadata.group.MetadataProtocol.Submission;
 import io.cedarline.metadata.group.MetadataProtocol.Update;
+import io.cedarline.metadata.placement.RoleGuard;
 import io.cedarline.metadata.routing.CallResult;
 import io.cedarline.metadata.routing.Deadline;
 import io.cedarline.metadata.routing.Failures;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends requests to the metadata leader, and stores the updates in its answers. Thread-safe. */
 public final class RoutedMetadataClient implements MetadataClient {
   private final NodeId localNode;
+  private final NodeRuntime runtime;
   private final Clock clock;
   private final LocalState localState;
   private final LeaderDirectory directory;
@@ -53,6 +56,7 @@ public final class RoutedMetadataClient implements MetadataClient {
       LeaderDirectory directory,
       CommandTypes commandTypes) {
     this.localNode = localNode;
+    this.runtime = runtime;
     this.clock = runtime.getClock();
     this.random = runtime.createRandom();
     this.localState = localState;
@@ -162,7 +166,13 @@ public final class RoutedMetadataClient implements MetadataClient {
     answer
         .thenCompose(this::storeUpdate)
         .whenComplete((_, failure) -> lease.recordAttempt(startNanos, failure == null));
-    return answer;
+    return answer.whenComplete(
+        (_, failure) -> {
+          if (failure != null && Failures.hasType(failure, RoleGuard.MISSING_ROLE)) {
+            runtime.reportFatalError(
+                "cannot join the cluster: " + Futures.unwrap(failure).getMessage(), failure);
+          }
+        });
   }
 
   private CompletableFuture<Update> sendDelta(

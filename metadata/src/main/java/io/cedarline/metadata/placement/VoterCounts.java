@@ -44,7 +44,11 @@ public final class VoterCounts {
    */
   static boolean losesFaultTolerance(ClusterState before, ClusterState after) {
     return Stream.of(NodeRole.CLUSTER_MANAGER, NodeRole.DATA)
-        .anyMatch(role -> canTolerateFault(before, role) && !canTolerateFault(after, role));
+        .anyMatch(role -> losesFaultTolerance(before, after, role));
+  }
+
+  static boolean losesFaultTolerance(ClusterState before, ClusterState after, NodeRole role) {
+    return canTolerateFault(before, role) && !canTolerateFault(after, role);
   }
 
   /** Counts the nodes with {@code role} that are not draining, whether or not they are live. */
