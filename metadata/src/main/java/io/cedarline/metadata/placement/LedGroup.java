@@ -57,10 +57,13 @@ record LedGroup(
         >= remaining.getQuorumSize();
   }
 
+  /** Returns whether it has a learner or a surplus voter. */
+  boolean isMoving() {
+    return !getMembership().learners().isEmpty() || getVoters().size() > targetVoterCount;
+  }
+
   /** Returns whether all its members are current voters, and none is surplus. */
   boolean isSettled() {
-    return getMembership().learners().isEmpty()
-        && getVoters().size() <= targetVoterCount
-        && getVoters().stream().allMatch(status::isCurrent);
+    return !isMoving() && getVoters().stream().allMatch(status::isCurrent);
   }
 }

@@ -24,7 +24,10 @@ record SearchReplicaPlanner(
 
   void planNextStep() {
     Optional<ReplicaId> removable =
-        findDeadReplica().or(this::findVoterObstacle).or(this::findSurplusReplica);
+        findDeadReplica()
+            .or(this::findVoterObstacle)
+            .or(this::findRowObstacle)
+            .or(this::findSurplusReplica);
     if (removable.isEmpty()) {
       planJoin();
     } else if (group.canRemove(removable.get())) {
@@ -52,6 +55,29 @@ record SearchReplicaPlanner(
     return streamReplicas()
         .filter(replica -> canHoldVoter(plan.getNode(replica.node())))
         .findFirst();
+  }
+
+  /** A node that is free, or still deletes its replica, can take that voter instead. */
+  private Optional<ReplicaId> findRowObstacle() {
+    return streamReplicas()
+        .filter(replica -> group.isSettled() && spreadsVoters(plan.getNode(replica.node())))
+        .findFirst()
+        .filter(
+            _ ->
+                plan.listNodes().stream()
+                    .noneMatch(node -> !group.hasMemberOn(node.id()) && spreadsVoters(node)));
+  }
+
+  /** Returns whether a voter can move to {@code target} from a row with at least two more. */
+  private boolean spreadsVoters(PlacementNode target) {
+    if (!canHoldVoter(target) || target.slow() || target.copyFailed() || !group.movable()) {
+      return false;
+    }
+    long targetRowCount = plan.countVotersInRow(group, target.row());
+    return !target.lacksCapacityFor(group.size())
+        && group.getVoters().stream()
+            .map(voter -> plan.getNode(voter.node()).row())
+            .anyMatch(row -> plan.countVotersInRow(group, row) > targetRowCount + 1);
   }
 
   private static boolean canHoldVoter(PlacementNode node) {
@@ -114,7 +140,9 @@ record SearchReplicaPlanner(
                     .thenComparingInt(node -> plan.getNode(node).replicas().size()))
             .toList();
     for (NodeId target : targets) {
-      if (plan.tryAddSearchJoin(group, target)) {
+      // Balancing waits for all other groups, so the node would not stay free for that voter.
+      boolean takesVoter = !group.isMoving() && spreadsVoters(plan.getNode(target));
+      if (takesVoter ? plan.tryAddJoin(group, target) : plan.tryAddSearchJoin(group, target)) {
         return;
       }
     }
