@@ -36,11 +36,16 @@ public record ClusterHealth(
 
   /** Makes each shard with a copy on one of {@code nodes} yellow, because of {@code problem}. */
   ClusterHealth withNodeProblem(List<NodeId> nodes, String problem) {
+    return withNodeProblem(nodes, problem, /* isAlwaysListed= */ false);
+  }
+
+  private ClusterHealth withNodeProblem(
+      List<NodeId> nodes, String problem, boolean isAlwaysListed) {
     Predicate<ShardHealth> isAffected =
         shard ->
             shard.copies().stream()
                 .anyMatch(copy -> copy.node() != null && nodes.contains(copy.node()));
-    if (shards.stream().noneMatch(isAffected)) {
+    if (!isAlwaysListed && shards.stream().noneMatch(isAffected)) {
       return this;
     }
     return withIndexProblems(
@@ -55,7 +60,10 @@ public record ClusterHealth(
     for (HealthReport report : reports) {
       NodeId node = report.status().node().id();
       for (String problem : report.problems()) {
-        health = health.withNodeProblem(List.of(node), "node [" + node + "] " + problem);
+        // The leader says why a rebuild waits, also if it holds no copy of a shard.
+        boolean explainsStatus = node.equals(metadataLeader) && getStatus() != HealthStatus.GREEN;
+        health =
+            health.withNodeProblem(List.of(node), "node [" + node + "] " + problem, explainsStatus);
       }
     }
     return health;

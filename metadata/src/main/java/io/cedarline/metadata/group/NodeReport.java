@@ -6,6 +6,7 @@ import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.NodeInfo;
 import io.cedarline.metadata.state.ShardRoute;
 import io.cedarline.raft.Membership;
+import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.shard.ShardStatus;
 import java.util.List;
@@ -55,12 +56,28 @@ public record NodeReport(
       return updateRoute(state.toBuilder().splitRoute(route).build(), replica);
     }
     if (route.shardId().equals(shardId)
-        && replica.appliedIndex() > route.membershipIndex()
-        && !membership.equals(route.membership())) {
+        && !membership.equals(route.membership())
+        && supersedesRoute(replica, membership, route)) {
       return state.toBuilder()
           .putRoute(route.withMembership(membership, replica.appliedIndex()))
           .build();
     }
     return state;
+  }
+
+  /**
+   * The log of a sole voter goes back if an operator trusts its old disk, so its indices do not
+   * order the changes of its search replicas. For those, only its own report counts.
+   */
+  private static boolean supersedesRoute(
+      ReplicaStatus replica, Membership membership, ShardRoute route) {
+    Membership routed = route.membership();
+    boolean changesOnlySearchReplicas =
+        membership.voters().equals(routed.voters())
+            && membership.previousVoters().equals(routed.previousVoters())
+            && membership.learners().equals(routed.learners());
+    return (changesOnlySearchReplicas && membership.getElectorate().size() == 1)
+        ? replica.state() == ReplicaState.LEADER
+        : replica.appliedIndex() > route.membershipIndex();
   }
 }

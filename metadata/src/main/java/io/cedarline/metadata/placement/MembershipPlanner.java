@@ -11,8 +11,10 @@ import java.util.function.BiPredicate;
  * the step from the membership alone, so any controller can continue what another one began.
  *
  * @param lostMembers tells whether a member's data is corrupt or missing on its live node
+ * @param defersShardJoins whether the capacity for copies is kept for the metadata group
  */
-record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> lostMembers) {
+record MembershipPlanner(
+    PlacementPlan plan, BiPredicate<ShardId, ReplicaId> lostMembers, boolean defersShardJoins) {
 
   private static final int MIN_COMPARABLE_VOTER_COUNT = 3;
 
@@ -24,7 +26,7 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
     if (useless.isPresent()) {
       plan.addRemoval(group, useless.get());
     } else if (group.getVoters().size() > group.targetVoterCount()) {
-      planSurplusRemoval(group);
+      plan.findSurplusVoter(group).ifPresent(surplus -> planSurplusRemoval(group, surplus));
     } else if (!group.getMembership().learners().isEmpty()) {
       planPromotion(group, group.getMembership().learners().getFirst());
     } else if (plan.countRemainingVoters(group) < group.targetVoterCount()) {
@@ -44,20 +46,7 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
     return isAbandonedLearner || lostMembers.test(group.getShardId(), member);
   }
 
-  /** After a move, this order selects the replica that the move was meant to replace. */
-  private void planSurplusRemoval(LedGroup group) {
-    ReplicaId surplus =
-        group.getVoters().stream()
-            .max(
-                Comparator.comparing(this::isLeaving)
-                    .thenComparing(voter -> !plan.getNode(voter.node()).isLive())
-                    .thenComparingLong(
-                        voter -> plan.countVotersInRow(group, plan.getNode(voter.node()).row()))
-                    .thenComparingLong(voter -> plan.getNode(voter.node()).getMissingDiskBytes())
-                    .thenComparing(
-                        ReplicaId::node, plan.replicaLoads.createOrder(group.getShardId()))
-                    .thenComparingLong(voter -> -voter.number()))
-            .orElseThrow();
+  private void planSurplusRemoval(LedGroup group, ReplicaId surplus) {
     // A live voter may be the only one that holds a value which a copy has got wrong.
     boolean awaitsComparison =
         plan.getNode(surplus.node()).isLive()
@@ -105,6 +94,9 @@ record MembershipPlanner(PlacementPlan plan, BiPredicate<ShardId, ReplicaId> los
   }
 
   private void planJoin(LedGroup group) {
+    if (defersShardJoins && !group.getShardId().equals(ShardId.METADATA)) {
+      return;
+    }
     plan.listCandidates(group)
         .min(
             Comparator.comparing(PlacementNode::copyFailed)

@@ -9,7 +9,9 @@ import io.cedarline.metadata.group.NodeReport;
 import io.cedarline.metadata.placement.PlacementNode.Condition;
 import io.cedarline.metadata.routing.Deadline;
 import io.cedarline.metadata.state.NodeMetadata;
+import io.cedarline.raft.Membership;
 import io.cedarline.replication.DiskIncarnation;
+import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.shard.ShardStatus;
 import java.time.Duration;
 import java.util.Collection;
@@ -45,6 +47,7 @@ final class NodeHistory {
   private final Map<NodeId, Deadline> copyBackoffs = new HashMap<>();
   private Map<NodeId, Duration> reportAges = Map.of();
   private Map<Member, Deadline> missingMembers = new HashMap<>();
+  private Map<Member, Deadline> unlistedSearchReplicas = new HashMap<>();
 
   NodeHistory(Clock clock, Duration deadNodeTimeout) {
     this.clock = clock;
@@ -123,6 +126,43 @@ final class NodeHistory {
       }
     }
     missingMembers = stillMissing;
+  }
+
+  /** Notes the search replicas that follow no leader, and that their leader does not list. */
+  void observeSearchReplicas(Map<ShardId, LedGroup> groups, Collection<PlacementNode> nodes) {
+    Map<Member, Deadline> stillUnlisted = new HashMap<>();
+    for (PlacementNode node : nodes) {
+      for (ReplicaStatus replica : node.replicas()) {
+        LedGroup group = groups.get(replica.shardId());
+        Membership membership = replica.membership();
+        if (group != null
+            && replica.leader() == null
+            && membership != null
+            && membership.isSearchReplica(replica.replicaId())
+            && !group.getMembership().contains(replica.replicaId())) {
+          Member member = new Member(replica.shardId(), replica.replicaId());
+          stillUnlisted.put(
+              member,
+              unlistedSearchReplicas.getOrDefault(member, Deadline.after(clock, LOST_DELAY)));
+        }
+      }
+    }
+    unlistedSearchReplicas = stillUnlisted;
+  }
+
+  /**
+   * Returns whether {@code replica} is a search replica whose addition a trusted old disk has lost.
+   * No log proves that, but its deletion costs at most a copy.
+   */
+  boolean isForgotten(ReplicaStatus replica) {
+    Deadline forgottenTime =
+        unlistedSearchReplicas.get(new Member(replica.shardId(), replica.replicaId()));
+    return forgottenTime != null && forgottenTime.hasPassed();
+  }
+
+  /** Returns whether the member is lost, or will be unless it reappears in time. */
+  boolean isMissing(ShardId shardId, ReplicaId replicaId) {
+    return missingMembers.containsKey(new Member(shardId, replicaId));
   }
 
   boolean isLost(ShardId shardId, ReplicaId replicaId) {

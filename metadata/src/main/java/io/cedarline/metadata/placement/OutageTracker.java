@@ -8,6 +8,7 @@ import io.cedarline.metadata.group.NodeCapacity;
 import io.cedarline.metadata.group.NodeReport;
 import io.cedarline.metadata.routing.Deadline;
 import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.NodeRole;
 import io.cedarline.metadata.state.ShardRoute;
 import io.cedarline.shard.ShardStatus;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ final class OutageTracker {
   /** Nodes return one by one, so each gets the dead-node timeout after the outage has ended. */
   private final Map<NodeId, Deadline> deferrals = new HashMap<>();
 
+  /** When this node first saw each absent node marked as not live, also as a metadata follower. */
+  private final Map<NodeId, Long> lossNanos = new ConcurrentHashMap<>();
+
   private volatile @Nullable String problem;
 
   OutageTracker(Clock clock, PlacementSettings settings) {
@@ -49,6 +54,14 @@ final class OutageTracker {
   /** Returns why a rebuild waits, as the predicate of a sentence about the metadata leader. */
   Optional<String> findProblem() {
     return Optional.ofNullable(problem);
+  }
+
+  /** Any thread. Call it for each new state, whether or not this node leads. */
+  void observeState(ClusterState state) {
+    lossNanos.keySet().removeIf(node -> state.isLive(node) || !state.nodes().containsKey(node));
+    state.nodes().keySet().stream()
+        .filter(node -> !state.isLive(node))
+        .forEach(node -> lossNanos.putIfAbsent(node, clock.getNanoTime()));
   }
 
   void observe(ClusterSnapshot snapshot) {
@@ -83,11 +96,22 @@ final class OutageTracker {
                 state.isLive(node)
                     || state.routes().values().stream()
                         .noneMatch(route -> route.getVoterNodes().contains(node)));
-    List<Duration> all = List.copyOf(silences.values());
-    silences
-        .values()
-        .removeIf(silence -> all.stream().filter(other -> areClose(silence, other)).count() < 2);
+    Map<NodeId, Duration> absences = new HashMap<>(silences);
+    absences.replaceAll(this::measureAbsence);
+    absences.forEach(
+        (node, absence) -> {
+          if (absences.values().stream().filter(other -> areClose(absence, other)).count() < 2) {
+            silences.remove(node);
+          }
+        });
     return silences;
+  }
+
+  /** A {@code silence} starts no earlier than this leader's term, however old the loss is. */
+  private Duration measureAbsence(NodeId node, Duration silence) {
+    long nowNanos = clock.getNanoTime();
+    return Duration.ofNanos(
+        Math.max(silence.toNanos(), nowNanos - lossNanos.getOrDefault(node, nowNanos)));
   }
 
   private boolean areClose(Duration first, Duration second) {
@@ -98,11 +122,13 @@ final class OutageTracker {
     if (Collections.min(silences.values()).compareTo(settings.outageTimeout()) < 0) {
       return Optional.of("before [outage-timeout]");
     }
-    double growth = estimateGrowth(snapshot, silences.keySet());
-    List<NodeCapacity> capacities =
+    List<NodeReport> dataReports =
         snapshot.reports().values().stream()
-            .flatMap(report -> Stream.ofNullable(report.capacity()))
+            .filter(report -> report.node().listRoles().contains(NodeRole.DATA))
             .toList();
+    double growth = estimateGrowth(snapshot.state(), dataReports, silences.keySet());
+    List<NodeCapacity> capacities =
+        dataReports.stream().flatMap(report -> Stream.ofNullable(report.capacity())).toList();
     ToDoubleFunction<NodeCapacity> getDiskDeficit =
         capacity -> growth * capacity.usedDiskBytes() - capacity.freeDiskBytes();
     ToDoubleFunction<NodeCapacity> getMemoryDeficit =
@@ -122,18 +148,19 @@ final class OutageTracker {
                 .formatted((long) Math.ceil(byteCount / (1 << 20)), resource));
   }
 
-  /** Returns the documents on {@code silentNodes}, as a share of those on the reporting nodes. */
-  private static double estimateGrowth(ClusterSnapshot snapshot, Set<NodeId> silentNodes) {
+  /** Returns the documents on {@code silentNodes}, as a share of those in {@code reports}. */
+  private static double estimateGrowth(
+      ClusterState state, List<NodeReport> reports, Set<NodeId> silentNodes) {
     Map<ShardId, Long> documentCounts = new HashMap<>();
     long presentCount = 0;
-    for (NodeReport report : snapshot.reports().values()) {
+    for (NodeReport report : reports) {
       for (ShardStatus shard : report.shards()) {
         documentCounts.merge(shard.shardId(), shard.documentCount(), Math::max);
         presentCount += shard.documentCount();
       }
     }
     long absentCount = 0;
-    for (ShardRoute route : snapshot.state().routes().values()) {
+    for (ShardRoute route : state.routes().values()) {
       absentCount +=
           documentCounts.getOrDefault(route.shardId(), 0L)
               * route.getVoterNodes().stream().filter(silentNodes::contains).count();

@@ -78,6 +78,11 @@ final class PlacementController implements ClusterController {
     return outages.findProblem();
   }
 
+  /** Any thread. Call it for each new state, whether or not this node leads. */
+  void observeState(ClusterState state) {
+    outages.observeState(state);
+  }
+
   @Override
   public void runStep(ClusterSnapshot snapshot) {
     if (snapshot.term() != term) {
@@ -102,6 +107,7 @@ final class PlacementController implements ClusterController {
             groups.values(),
             pendingActions.values().stream().map(PendingAction::action).toList());
     history.observeMembers(groups.values(), plan);
+    history.observeSearchReplicas(groups, nodes.values());
     List<LedGroup> idleGroups = new ArrayList<>();
     for (LedGroup group : groups.values()) {
       if (!pendingActions.containsKey(group.getShardId()) && !tryReplaceSlowLeader(plan, group)) {
@@ -110,7 +116,7 @@ final class PlacementController implements ClusterController {
     }
     if (warmUpEnd.hasPassed()) {
       deleteRemovedReplicas(snapshot.state(), nodes.values(), groups);
-      planMemberships(plan, idleGroups);
+      planMemberships(plan, idleGroups, awaitsMetadataRemoval(groups));
       planSearchReplicas(snapshot, plan, idleGroups);
       if (plan.getActions().isEmpty()
           && pendingActions.isEmpty()
@@ -127,13 +133,18 @@ final class PlacementController implements ClusterController {
     }
   }
 
-  /** Returns whether it planned a transfer. A successor with a low disk would hand it back. */
+  /**
+   * Returns whether it planned a transfer. A successor with a low disk would hand it back, and so
+   * would the next voter to be removed.
+   */
   private static boolean tryReplaceSlowLeader(PlacementPlan plan, LedGroup group) {
     if (!plan.getNode(group.getLeaderNode()).slow()) {
       return false;
     }
+    Optional<ReplicaId> surplus = plan.findSurplusVoter(group);
     Optional<ReplicaId> successor =
         plan.listSuccessors(group)
+            .filter(voter -> surplus.filter(voter::equals).isEmpty())
             .filter(voter -> !plan.getNode(voter.node()).slow())
             .filter(voter -> !plan.getNode(voter.node()).diskLow())
             .findFirst();
@@ -212,14 +223,24 @@ final class PlacementController implements ClusterController {
    * The metadata group gets the nodes' capacity for copies first, because every rebuild depends on
    * it. The groups with the fewest current voters follow.
    */
-  private void planMemberships(PlacementPlan plan, Collection<LedGroup> groups) {
-    MembershipPlanner planner = new MembershipPlanner(plan, history::isLost);
+  private void planMemberships(
+      PlacementPlan plan, Collection<LedGroup> groups, boolean defersShardJoins) {
+    MembershipPlanner planner = new MembershipPlanner(plan, history::isLost, defersShardJoins);
     groups.stream()
         .sorted(
             Comparator.comparing((LedGroup group) -> !group.getShardId().equals(ShardId.METADATA))
                 .thenComparingLong(
                     group -> group.getVoters().stream().filter(group.status()::isCurrent).count()))
         .forEach(planner::planNextStep);
+  }
+
+  /** The leaders notice a wiped node at different times, so a shard may be ready to copy first. */
+  private boolean awaitsMetadataRemoval(Map<ShardId, LedGroup> groups) {
+    LedGroup group = groups.get(ShardId.METADATA);
+    return group != null
+        && group.getVoters().stream()
+            .anyMatch(
+                voter -> history.isMissing(ShardId.METADATA, voter) && group.canRemove(voter));
   }
 
   private static void planSearchReplicas(
@@ -263,7 +284,7 @@ final class PlacementController implements ClusterController {
     for (PlacementNode node : nodes) {
       List<PlacementAction> deletions = new ArrayList<>();
       for (ReplicaStatus replica : node.replicas()) {
-        if (isRemoved(state, groups, replica)) {
+        if (isRemoved(state, groups, replica) || history.isForgotten(replica)) {
           deletions.add(
               new PlacementAction.DeleteReplica(node.id(), replica.shardId(), replica.replicaId()));
         }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 
@@ -180,6 +181,21 @@ final class PlacementPlan {
         .map(voter -> getNode(voter.node()))
         .filter(node -> node.row() == row && !node.isLeaving())
         .count();
+  }
+
+  /** After a move, this order selects the replica that the move was meant to replace. */
+  Optional<ReplicaId> findSurplusVoter(LedGroup group) {
+    if (group.getVoters().size() <= group.targetVoterCount()) {
+      return Optional.empty();
+    }
+    return group.getVoters().stream()
+        .max(
+            Comparator.comparing((ReplicaId voter) -> getNode(voter.node()).isLeaving())
+                .thenComparing(voter -> !getNode(voter.node()).isLive())
+                .thenComparingLong(voter -> countVotersInRow(group, getNode(voter.node()).row()))
+                .thenComparingLong(voter -> getNode(voter.node()).getMissingDiskBytes())
+                .thenComparing(ReplicaId::node, replicaLoads.createOrder(group.getShardId()))
+                .thenComparingLong(voter -> -voter.number()));
   }
 
   /** Returns the followers that could take over the leadership, those with few leaders first. */

@@ -60,6 +60,7 @@ public final class PlacementService {
     PlacementAgent agent = new PlacementAgent(transport, replication, shards, refusedCopies);
     agent.registerHandlers();
     controller = new PlacementController(clock, settings, agent::sendAction);
+    metadata.addListener(controller::observeState);
     pacedController = new PacedController(runtime, controller);
     metadata.registerCommand(NodeCommands.SetDraining.class);
     metadata.registerCommand(NodeCommands.RemoveNode.class);
