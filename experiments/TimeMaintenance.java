@@ -95,7 +95,7 @@ final class TimeMaintenance implements ScoringStatistics {
     for (int batch = 0; batch < BATCHES_PER_ROUND; batch++) {
       LoggedChanges logged = new LoggedChanges(0, 0, 0, true, LongStream.range(0, BATCH_SIZE).mapToObj(_ -> createChange()).toList(), List.of(schema));
       encodingNanos -= getCpuNanos();
-      byte[] bytes = StreamedChange.encodeAll(projection, HashRange.ALL, logged);
+      byte[] bytes = StreamedChange.encodeAll(projection, HashRange.ALL, logged, () -> false);
       encodingNanos += getCpuNanos();
       byteCount += bytes.length;
       matchingNanos -= getCpuNanos();

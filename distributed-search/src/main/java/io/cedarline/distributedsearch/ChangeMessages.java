@@ -8,6 +8,7 @@ import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.search.fetch.SourceFilter;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -27,13 +28,15 @@ final class ChangeMessages {
               input -> new RangePositions.Entry(HashRange.read(input), input.readVarLong()))
           .toListCodec();
 
-  /** Yields one reply for each position. It is sent only from feature level 3. */
-  static final Rpc<Poll, List<RangeReply>> POLL =
+  static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** It is sent only from feature level 3. */
+  static final Rpc<Poll, PollReply> POLL =
       new Rpc<>(
           "search.poll_changes",
           Lane.SEARCH,
           new Codec<>(Poll::write, Poll::read),
-          new Codec<RangeReply>(RangeReply::write, RangeReply::read).toListCodec());
+          new Codec<>(PollReply::write, PollReply::read));
 
   private ChangeMessages() {}
 
@@ -83,6 +86,27 @@ final class ChangeMessages {
           .writeList(projection.fields, (field, item) -> item.writeString(field))
           .writeList(projection.sources, SourceFilter::write);
       POSITIONS_CODEC.encoder().accept(positions, output);
+    }
+  }
+
+  /**
+   * Has one reply for each position of a poll.
+   *
+   * @param cpuNanos the sender's share of the replica's work since its previous reply. It is
+   *     omitted if 0, as it is below feature level 4.
+   */
+  record PollReply(List<RangeReply> ranges, long cpuNanos) {
+    private static PollReply read(BinaryReader input) {
+      return new PollReply(
+          input.readList(RangeReply::read),
+          input.getRemainingByteCount() > 0 ? input.readVarLong() : 0);
+    }
+
+    private void write(BinaryWriter output) {
+      output.writeList(ranges, RangeReply::write);
+      if (cpuNanos > 0) {
+        output.writeVarLong(cpuNanos);
+      }
     }
   }
 

@@ -5,12 +5,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.distributedsearch.ChangeMessages.Batch;
 import io.cedarline.distributedsearch.ChangeMessages.Poll;
+import io.cedarline.distributedsearch.ChangeMessages.PollReply;
 import io.cedarline.distributedsearch.ChangeMessages.Projection;
 import io.cedarline.distributedsearch.ChangeMessages.RangeReply;
 import io.cedarline.metadata.fence.Fences;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +40,9 @@ final class ChangeServer {
 
   private static final int BYTES_PER_BATCH = 512;
 
+  /** Work for a poll ends early enough for its reply, and so its cost, to reach the sender. */
+  private static final long MAX_BATCH_NANOS = ChangeMessages.POLL_TIMEOUT.toNanos() * 3 / 4;
+
   private record BatchKey(
       ShardId viewShardId,
       long definitionVersion,
@@ -49,6 +55,7 @@ final class ChangeServer {
   private final Fences fences;
   private final CacheGrants grants;
   private final NodeRuntime runtime;
+  private final EncodingCosts costs = new EncodingCosts();
 
   /** All nodes of a row ask for the same changes within a second. */
   private final AsyncCache<BatchKey, Optional<Batch>> batches;
@@ -77,12 +84,19 @@ final class ChangeServer {
             .buildAsync();
   }
 
-  CompletableFuture<List<RangeReply>> servePoll(NodeId sender, Poll poll) {
+  CompletableFuture<PollReply> servePoll(NodeId sender, Poll poll) {
     grants.grant(sender);
+    costs.recordPoll(poll.indexUuid(), sender, runtime.getClock().getNanoTime());
     List<CompletableFuture<RangeReply>> replies =
         poll.positions().stream().map(position -> serveRange(poll, position)).toList();
     fences.checkLocalFence(poll.indexUuid(), poll.stateVersion());
-    return Futures.collectAll(replies).thenApply(all -> limitSize(poll, all));
+    return Futures.collectAll(replies)
+        .thenApply(all -> new PollReply(limitSize(poll, all), takeCost(poll, sender)));
+  }
+
+  private long takeCost(Poll poll, NodeId sender) {
+    long cpuNanos = costs.takeCost(poll.indexUuid(), sender);
+    return runtime.getFeatureLevel().getCommitted() >= FeatureLevel.FOURTH ? cpuNanos : 0;
   }
 
   private static List<RangeReply> limitSize(Poll poll, List<RangeReply> replies) {
@@ -132,8 +146,11 @@ final class ChangeServer {
                   poll.projection()),
               (key, _) -> {
                 ShardView shared = view.share();
+                long startNanos = runtime.getClock().getNanoTime();
+                BooleanSupplier isLate =
+                    () -> runtime.getClock().getNanoTime() - startNanos > MAX_BATCH_NANOS;
                 return CompletableFuture.supplyAsync(
-                    () -> readBatch(key, shared), runtime.getExecutor(WorkerPool.READ));
+                    () -> readBatch(key, shared, isLate), runtime.getExecutor(WorkerPool.CACHE));
               })
           .thenApply(
               batch ->
@@ -147,26 +164,30 @@ final class ChangeServer {
     }
   }
 
-  /** Closes {@code view}. */
-  private Optional<Batch> readBatch(BatchKey key, ShardView view) {
+  /** Closes {@code view}. A late batch is left to another replica, so the backlog is bounded. */
+  private Optional<Batch> readBatch(BatchKey key, ShardView view, BooleanSupplier isLate) {
     long startCpuNanos = runtime.getClock().getThreadCpuNanos(Thread.currentThread());
     try (view) {
+      if (isLate.getAsBoolean()) {
+        return Optional.empty();
+      }
       LoggedChanges logged = view.readChanges(key.position.position());
       byte[] changes =
           logged.isComplete()
-              ? StreamedChange.encodeAll(key.projection, key.position.range(), logged)
+              ? StreamedChange.encodeAll(key.projection, key.position.range(), logged, isLate)
               : null;
+      if (changes == null && isLate.getAsBoolean()) {
+        return Optional.empty();
+      }
       return Optional.of(
           new Batch(logged.startChecksum(), logged.endIndex(), logged.endChecksum(), changes));
     } catch (RuntimeException e) {
       LOG.debug("cannot read the changes of shard [{}] after {}", key.viewShardId, key.position, e);
       return Optional.empty();
     } finally {
-      runtime
-          .getCounters()
-          .add(
-              NodeCounter.SEARCH_CACHE_MAINTENANCE_CPU_NANOS,
-              runtime.getClock().getThreadCpuNanos(Thread.currentThread()) - startCpuNanos);
+      long cpuNanos = runtime.getClock().getThreadCpuNanos(Thread.currentThread()) - startCpuNanos;
+      runtime.getCounters().add(NodeCounter.SEARCH_CACHE_MAINTENANCE_CPU_NANOS, cpuNanos);
+      costs.addCost(key.viewShardId.indexUuid(), cpuNanos);
     }
   }
 }

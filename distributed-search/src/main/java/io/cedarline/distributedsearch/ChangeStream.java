@@ -12,6 +12,7 @@ import io.cedarline.common.transport.Transport;
 import io.cedarline.common.transport.TransportException;
 import io.cedarline.distributedsearch.ChangeMessages.Batch;
 import io.cedarline.distributedsearch.ChangeMessages.Poll;
+import io.cedarline.distributedsearch.ChangeMessages.PollReply;
 import io.cedarline.distributedsearch.ChangeMessages.Projection;
 import io.cedarline.distributedsearch.ChangeMessages.RangeReply;
 import io.cedarline.metadata.group.MetadataClient;
@@ -45,7 +46,6 @@ final class ChangeStream {
 
   private static final long TAKEOVER_DELAY_NANOS = Duration.ofMillis(190).toNanos();
   private static final long AVOIDANCE_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   /** It outlasts an election or a split, and is within the time for which replicas keep the log. */
   private static final long MAX_STALL_NANOS = Duration.ofSeconds(20).toNanos();
@@ -74,6 +74,9 @@ final class ChangeStream {
 
     /** Once it returns, {@code lease} holds for all that reflects the intervals so far. */
     void applyIntervals(List<Interval> intervals, ResultLease lease);
+
+    /** A replica has spent {@code cpuNanos} for this stream, whether or not its reply is used. */
+    void addReplicaCost(long cpuNanos);
 
     /** The stream has missed changes, and must not be used again. */
     void close();
@@ -253,15 +256,15 @@ final class ChangeStream {
     context.runtime.getCounters().add(NodeCounter.SEARCH_CACHE_POLLS, 1);
     context
         .transport
-        .request(node, ChangeMessages.POLL, poll, POLL_TIMEOUT)
+        .request(node, ChangeMessages.POLL, poll, ChangeMessages.POLL_TIMEOUT)
         .exceptionally(
             failure -> {
               if (Futures.unwrap(failure) instanceof TransportException && hasSoleReplica(poll)) {
                 listener.execute(listener::close);
               }
-              return Collections.nCopies(ranges.size(), RangeReply.UNSERVED);
+              return new PollReply(Collections.nCopies(ranges.size(), RangeReply.UNSERVED), 0);
             })
-        .thenAccept(replies -> listener.execute(() -> handleReplies(node, poll, start, replies)));
+        .thenAccept(reply -> listener.execute(() -> handleReply(node, poll, start, reply)));
   }
 
   /** A sole voter that stops may return with an older log than the results reflect. */
@@ -272,7 +275,9 @@ final class ChangeStream {
         .anyMatch(route -> route.membership().voters().size() == 1);
   }
 
-  private void handleReplies(NodeId node, Poll poll, ResultLease start, List<RangeReply> replies) {
+  private void handleReply(NodeId node, Poll poll, ResultLease start, PollReply pollReply) {
+    listener.addReplicaCost(pollReply.cpuNanos());
+    List<RangeReply> replies = pollReply.ranges();
     List<Interval> intervals = new ArrayList<>();
     boolean isSufficient = poll.projection().includes(listener.getProjection());
     for (int i = 0; i < replies.size(); i++) {

@@ -55,6 +55,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
   private static final int MAX_FIELD_COUNT = 48;
   private static final int MAX_SOURCE_FILTER_COUNT = 8;
   private static final int BYTES_PER_MEMBER = 800;
+  private static final int BYTES_PER_LOG_INDEX = 64;
 
   private record Waiter(ResultLease required, CompletableFuture<Empty> future) {}
 
@@ -77,6 +78,9 @@ final class MaintainedIndex implements ChangeStream.Listener {
     /** The changes up to these were searched. Null once the stream has passed them all. */
     @Nullable RangePositions logIndexes;
 
+    /** The size of {@link #logIndexes}, unless an earlier member shares them. */
+    int logIndexBytes;
+
     boolean isInvalid;
 
     /** The cost of maintenance since the result's last use, at {@code lastUseNanos}. */
@@ -88,7 +92,9 @@ final class MaintainedIndex implements ChangeStream.Listener {
       this.use = use;
       result = fill.result();
       RangePositions previous = newMembers.isEmpty() ? null : newMembers.getLast().logIndexes;
-      logIndexes = fill.logIndexes().equals(previous) ? previous : fill.logIndexes();
+      boolean isShared = fill.logIndexes().equals(previous);
+      logIndexes = isShared ? previous : fill.logIndexes();
+      logIndexBytes = isShared ? 0 : BYTES_PER_LOG_INDEX * fill.logIndexes().entries().size();
       lastUseNanos = result.getLastUseNanos();
       List<SourceFilter> sources = use.projection.sources();
       page =
@@ -99,6 +105,13 @@ final class MaintainedIndex implements ChangeStream.Listener {
               fill.response(),
               sources.isEmpty() ? null : sources.getFirst());
       registration = matcher.addQuery(search.getCondition(), this);
+    }
+
+    long estimateHeapBytes() {
+      return BYTES_PER_MEMBER
+          + page.estimateHeapBytes()
+          + registration.estimateHeapBytes()
+          + logIndexBytes;
     }
   }
 
@@ -122,6 +135,12 @@ final class MaintainedIndex implements ChangeStream.Listener {
   private boolean closed;
   private volatile ResultLease lease;
   private long editCount;
+
+  /** The estimated cost of the current task, and the cost that replicas have reported in it. */
+  private long estimatedNanos;
+
+  private long replicaNanos;
+
   private volatile int shardCount;
   private volatile long definitionVersion;
 
@@ -172,6 +191,22 @@ final class MaintainedIndex implements ChangeStream.Listener {
     return closed;
   }
 
+  private void addEstimate(long nanos) {
+    estimatedNanos += nanos;
+  }
+
+  @Override
+  public void addReplicaCost(long cpuNanos) {
+    replicaNanos += cpuNanos;
+  }
+
+  /** Charges the budget for the task that has just taken {@code cpuNanos} on the loop. */
+  void chargeTask(long cpuNanos) {
+    budget.chargeCost(Math.max(estimatedNanos, cpuNanos + replicaNanos));
+    estimatedNanos = 0;
+    replicaNanos = 0;
+  }
+
   /** Starts to maintain the result of {@code fill}, if that is possible. */
   void addResult(Fill fill) {
     if (fill.index().version() > definitionVersion && !tryFollowDefinition()) {
@@ -182,7 +217,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
         || !hasCurrentAnalysis(fill.index())) {
       return;
     }
-    budget.chargeCost(MaintenanceBudget.REGISTRATION_NANOS);
+    addEstimate(MaintenanceBudget.REGISTRATION_NANOS);
     SearchRequest request = fill.request();
     CompiledSearch search = compiler.compileSearch(request, fill.statistics());
     if (search == null) {
@@ -212,7 +247,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
     publishChangedMembers();
     if (!member.isInvalid) {
       member.result.maintainer = this;
-      owner.updateWeight(member.result, BYTES_PER_MEMBER + member.page.estimateHeapBytes());
+      owner.updateWeight(member.result, member.estimateHeapBytes());
     }
   }
 
@@ -264,7 +299,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
       byteCount += interval.changes().getByteCount();
     }
     publishChangedMembers();
-    budget.chargeCost(
+    addEstimate(
         MaintenanceBudget.POLL_NANOS
             + byteCount
                 * (MaintenanceBudget.CHANGE_BYTE_NANOS
@@ -307,7 +342,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
 
   /** Returns false once a result has cost half as much as its search since its last use. */
   private boolean tryCharge(Member member, long nanos) {
-    budget.chargeCost(nanos);
+    addEstimate(nanos);
     long lastUseNanos = member.result.getLastUseNanos();
     member.costNanos = nanos + (lastUseNanos == member.lastUseNanos ? member.costNanos : 0);
     member.lastUseNanos = lastUseNanos;
@@ -320,7 +355,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
           && member.page.publishEdits(owner.getMaxEntryBytes() - member.result.key.json().length)
           && tryCharge(member, MaintenanceBudget.PATCH_NANOS)) {
         counters.add(NodeCounter.SEARCH_CACHE_PATCHES, 1);
-        long byteCount = BYTES_PER_MEMBER + member.page.estimateHeapBytes();
+        long byteCount = member.estimateHeapBytes();
         // The cache counts a write as a use, so the slack keeps edits from making a result popular.
         if (byteCount > member.result.weightBytes) {
           owner.updateWeight(member.result, byteCount + byteCount / 16);
@@ -375,7 +410,7 @@ final class MaintainedIndex implements ChangeStream.Listener {
       if (added == null) {
         return false;
       }
-      budget.chargeCost(members.size() * MaintenanceBudget.EVALUATION_NANOS);
+      addEstimate(members.size() * MaintenanceBudget.EVALUATION_NANOS);
       members.keySet().stream()
           .filter(result -> added.mayAffectSearch(new String(result.key.json().bytes, UTF_8)))
           .toList()
@@ -399,9 +434,17 @@ final class MaintainedIndex implements ChangeStream.Listener {
     }
     recentChanges.removeOldIntervals(nowNanos, maxRecentBytes);
     while (!newMembers.isEmpty() && isPassed(newMembers.getFirst())) {
-      newMembers.removeFirst().logIndexes = null;
+      releaseLogIndexes(newMembers.removeFirst());
     }
     stream.renewLeases();
+  }
+
+  private void releaseLogIndexes(Member member) {
+    member.logIndexes = null;
+    if (member.logIndexBytes > 0) {
+      member.logIndexBytes = 0;
+      owner.updateWeight(member.result, member.estimateHeapBytes());
+    }
   }
 
   private boolean isPassed(Member member) {

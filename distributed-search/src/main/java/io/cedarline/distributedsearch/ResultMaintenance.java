@@ -235,11 +235,9 @@ final class ResultMaintenance {
       index.close();
       runtime.reportDefect("the maintenance of cached results failed", e);
     }
-    runtime
-        .getCounters()
-        .add(
-            NodeCounter.SEARCH_CACHE_MAINTENANCE_CPU_NANOS,
-            runtime.getClock().getThreadCpuNanos(Thread.currentThread()) - startCpuNanos);
+    long cpuNanos = runtime.getClock().getThreadCpuNanos(Thread.currentThread()) - startCpuNanos;
+    runtime.getCounters().add(NodeCounter.SEARCH_CACHE_MAINTENANCE_CPU_NANOS, cpuNanos);
+    index.chargeTask(cpuNanos);
   }
 
   long getMaxEntryBytes() {

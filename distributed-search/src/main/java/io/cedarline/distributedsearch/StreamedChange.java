@@ -13,9 +13,11 @@ import io.cedarline.search.matching.FieldComparison;
 import io.cedarline.search.matching.QueryMatcher;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.LoggedChanges;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -114,8 +116,12 @@ final class StreamedChange {
     return new BinaryReader(bytes, offset, bytes.length - offset);
   }
 
-  /** Returns the {@link CompressedBytes} of the changes, or null if they are too large. */
-  static byte @Nullable [] encodeAll(Projection projection, HashRange range, LoggedChanges logged) {
+  /**
+   * Returns the {@link CompressedBytes} of the changes, or null if they are too large or {@code
+   * isLate} turns true.
+   */
+  static byte @Nullable [] encodeAll(
+      Projection projection, HashRange range, LoggedChanges logged, BooleanSupplier isLate) {
     List<UnaryOperator<byte[]>> selectors =
         projection.sources().stream().map(SourceFilter::createSelector).toList();
     BinaryWriter output = new BinaryWriter();
@@ -125,20 +131,19 @@ final class StreamedChange {
         continue;
       }
       Document after = each.after();
-      List<DocumentChange> variants =
-          logged.schemas().stream()
-              .map(
-                  schema ->
-                      new DocumentChange(
-                          each.id(),
-                          routingHash,
-                          analyzeSource(schema, projection, each.id(), each.before()),
-                          analyzeSource(
-                              schema,
-                              projection,
-                              each.id(),
-                              after == null ? null : after.source())))
-              .toList();
+      List<DocumentChange> variants = new ArrayList<>();
+      for (IndexSchema schema : logged.schemas()) {
+        if (output.size() > MAX_SEQUENCE_BYTES || isLate.getAsBoolean()) {
+          return null;
+        }
+        variants.add(
+            new DocumentChange(
+                each.id(),
+                routingHash,
+                analyzeSource(schema, projection, each.id(), each.before()),
+                analyzeSource(
+                    schema, projection, each.id(), after == null ? null : after.source())));
+      }
       BinaryWriter body = encodeVersions(variants.getFirst());
 
       if (after != null) {

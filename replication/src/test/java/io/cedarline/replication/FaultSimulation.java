@@ -15,6 +15,7 @@ import io.cedarline.replication.testing.TestNode;
 import io.cedarline.storage.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -179,7 +180,9 @@ final class FaultSimulation {
                       Duration.ofMillis(1), 0.05, 0.05, 0.1, Duration.ofMillis(400)));
       case 7 ->
           node.getRuntime()
-              .setMaxPoolDelay(pick(List.of(WorkerPool.values())), Duration.ofMillis(50));
+              .setMaxPoolDelay(
+                  pick(List.copyOf(EnumSet.complementOf(EnumSet.of(WorkerPool.CACHE)))),
+                  Duration.ofMillis(50));
       case 8, 9 -> backUpOrRestore(cluster.getNode(RESTORED_NODE));
       default -> healAll();
     }

@@ -197,6 +197,16 @@ class MaintainedResultsTest {
         .forEach(node -> node.getRuntime().setMaxPoolDelay(pool, Duration.ofMillis(millis)));
   }
 
+  /** Delays the replies to polls, and the searches that resume after them. */
+  private void setMaxReplyDelay(int millis) {
+    setMaxPoolDelay(WorkerPool.CACHE, millis);
+    setMaxPoolDelay(WorkerPool.READ, millis);
+  }
+
+  private long countMaintainedResults() {
+    return cluster.getProcess(0).getSearch().getResultCacheStatus().maintainedCount();
+  }
+
   private void awaitVisibility() {
     cluster.runFor(VISIBILITY_DELAY);
   }
@@ -255,7 +265,7 @@ class MaintainedResultsTest {
   void lateRepliesAndASplitUnderEditsLeaveResultsExact() {
     startCluster(6, 2, "always");
     // A second replica is polled before the first has replied, while new searches add fields.
-    setMaxPoolDelay(WorkerPool.READ, 600);
+    setMaxReplyDelay(600);
     List<String> bodies = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       if (i == 20) {
@@ -273,7 +283,7 @@ class MaintainedResultsTest {
       editDocuments(4);
       cluster.runFor(Duration.ofMillis(150));
     }
-    setMaxPoolDelay(WorkerPool.READ, 1);
+    setMaxReplyDelay(1);
     cluster.runFor(GuaranteeFixture.SETTLE_DURATION);
     assertThat(bodies.stream().distinct().filter(this::compareAnswers).count()).isGreaterThan(30);
   }
@@ -335,7 +345,7 @@ class MaintainedResultsTest {
     cluster.getNode(1).kill();
     cluster.runFor(GuaranteeFixture.SETTLE_DURATION);
 
-    assertThat(cluster.getProcess(0).getSearch().getResultCacheStatus().maintainedCount()).isZero();
+    assertThat(countMaintainedResults()).isZero();
   }
 
   @Test
@@ -471,7 +481,7 @@ class MaintainedResultsTest {
     requests.forEach(request -> startSearch(0, request, SearchOptions.DEFAULT));
     awaitVisibility();
     long missCount = sumCounter(NodeCounter.SEARCH_CACHE_MISSES);
-    setMaxPoolDelay(WorkerPool.READ, 400);
+    setMaxReplyDelay(400);
     for (int round = 0; round < 10; round++) {
       editDocuments(1);
       refreshIndex();
@@ -524,6 +534,63 @@ class MaintainedResultsTest {
   }
 
   @Test
+  void costThatReplicasMeasureEndsAutomaticMaintenance() {
+    startCluster(6, 4, "auto");
+    for (int round = 0; round < 2; round++) {
+      IntStream.range(0, 300)
+          .mapToObj("{'query':{'term':{'tag':'absent%d'}}}"::formatted)
+          .forEach(body -> search(body, SearchOptions.DEFAULT));
+      awaitVisibility();
+    }
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(countMaintainedResults()).isPositive();
+
+    cluster.getNodes().stream()
+        .skip(1)
+        .forEach(node -> node.getRuntime().setCpuTimePerReading(Duration.ofMillis(500)));
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(countMaintainedResults()).isZero();
+  }
+
+  @Test
+  void saturatedMaintenanceDropsItsResultsAndDelaysNoGet() {
+    startCluster(3, 4, "always");
+    compareAnswers(CHEAPEST);
+    assertNewHitNeedsNoQuery(-1);
+    cluster
+        .getNodes()
+        .forEach(node -> node.getRuntime().setServiceTime(WorkerPool.CACHE, Duration.ofSeconds(2)));
+
+    for (int round = 0; round < 15; round++) {
+      editDocuments(4);
+      CompletableFuture<?> get = TestDocuments.getDocument(cluster.getProcess(0), INDEX, "new-1");
+      cluster.runFor(Duration.ofMillis(100));
+      assertThat(get).isCompleted();
+      awaitVisibility();
+    }
+
+    assertThat(countMaintainedResults()).isZero();
+    assertThat(compareAnswers(CHEAPEST)).isFalse();
+  }
+
+  @Test
+  void weightOfAResultIncludesTheListsOfItsTerms() {
+    startCluster(3, 1, "always");
+    int termCount = 900;
+    String terms =
+        IntStream.range(0, termCount).mapToObj("'s%d'"::formatted).collect(Collectors.joining(","));
+
+    compareAnswers("{'query':{'terms':{'tag':[%s]}},'sort':'price'}".formatted(terms));
+    awaitVisibility();
+
+    // A class histogram shows 160 bytes in the list of each term.
+    assertThat(countMaintainedResults()).isOne();
+    assertThat(cluster.getProcess(0).getSearch().getResultCacheStatus().byteCount())
+        .isGreaterThan(160L * termCount);
+  }
+
+  @Test
   void automaticMaintenanceStartsWithRepeatedSearchesAndEndsWithThem() {
     startCluster(3, 1, "auto");
     List<String> bodies =
@@ -540,7 +607,7 @@ class MaintainedResultsTest {
     assertNewHitNeedsNoQuery(-1);
 
     cluster.runFor(Duration.ofMinutes(6));
-    assertThat(cluster.getProcess(0).getSearch().getResultCacheStatus().maintainedCount()).isZero();
+    assertThat(countMaintainedResults()).isZero();
     long pollCount = sumCounter(NodeCounter.SEARCH_CACHE_POLLS);
     awaitVisibility();
     assertThat(sumCounter(NodeCounter.SEARCH_CACHE_POLLS)).isEqualTo(pollCount);

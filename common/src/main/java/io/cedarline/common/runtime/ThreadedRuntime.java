@@ -126,6 +126,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
       case INDEXING, ANALYSIS -> Math.max(2, processorCount);
       case PREFETCH -> Math.max(2, processorCount / 2);
       case SEARCH -> processorCount;
+      case CACHE -> Math.max(1, processorCount / 4);
       case STORE, BACKGROUND -> Math.max(4, processorCount / 4);
     };
   }

@@ -20,5 +20,10 @@ public enum WorkerPool {
   /** Opens and forks document stores. A split holds writes until then, so no copy may delay it. */
   STORE,
   /** Checkpoints, copies and housekeeping scans. */
-  BACKGROUND
+  BACKGROUND,
+  /**
+   * Reads and analyses changes for the result cache, which is optional and must delay no other
+   * work.
+   */
+  CACHE
 }

@@ -45,6 +45,7 @@ public final class SimulatedRuntime implements NodeRuntime {
   private FeatureLevel featureLevel = new FeatureLevel(LevelRange.SUPPORTED);
   private long wallClockOffsetMillis;
   private long cpuNanos;
+  private long cpuNanosPerReading;
   private Duration taskDuration = Duration.ZERO;
   private boolean paused;
   private boolean crashed;
@@ -58,6 +59,7 @@ public final class SimulatedRuntime implements NodeRuntime {
 
         @Override
         public long getThreadCpuNanos(Thread thread) {
+          cpuNanos += cpuNanosPerReading;
           return cpuNanos;
         }
 
@@ -141,6 +143,11 @@ public final class SimulatedRuntime implements NodeRuntime {
   /** Advances the CPU time that the clock reports for every thread. */
   public void addCpuTime(Duration cpuTime) {
     cpuNanos += cpuTime.toNanos();
+  }
+
+  /** Makes the work between two readings of the CPU clock take {@code cpuTime}. */
+  public void setCpuTimePerReading(Duration cpuTime) {
+    cpuNanosPerReading = cpuTime.toNanos();
   }
 
   /** Delays whatever the running task passes to an event loop from now on by {@code duration}. */

@@ -10,6 +10,7 @@ import io.cedarline.search.sort.LuceneSort;
 import io.cedarline.search.sort.SortClause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,8 +35,8 @@ final class DocumentSort {
   private final Comparator<Hit> order;
   private final List<String> fields = new ArrayList<>();
 
-  /** Consecutive searches ask for the same document. */
-  private @Nullable AnalyzedDocument lastDocument;
+  /** Consecutive searches ask for the same document, which no cache counts as retained. */
+  private WeakReference<@Nullable AnalyzedDocument> lastDocument = new WeakReference<>(null);
 
   private List<JsonNode> lastValues = List.of();
 
@@ -76,9 +77,9 @@ final class DocumentSort {
   }
 
   Hit createHit(DocumentChange change, AnalyzedDocument document, float score) {
-    if (!document.equals(lastDocument)) {
+    if (!document.equals(lastDocument.get())) {
       lastValues = readSortValues(change, document);
-      lastDocument = document;
+      lastDocument = new WeakReference<>(document);
     }
     List<JsonNode> values = lastValues;
     float hitScore = Float.NaN;

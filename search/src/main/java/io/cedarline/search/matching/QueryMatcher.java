@@ -22,6 +22,9 @@ public final class QueryMatcher<T> {
   private static final int MAX_RANGE_FIELD_COUNT = Byte.MAX_VALUE;
   private static final byte NO_RANGE = -1;
 
+  /** A {@link QueryList} of one query, its slot in the map, and the registration's entries. */
+  private static final int BYTES_PER_LISTED_TERM = 192;
+
   /** Stands for a term that every document has. */
   private static final int UNIVERSAL_HASH = 0;
 
@@ -39,6 +42,11 @@ public final class QueryMatcher<T> {
       this.value = value;
       this.termHashes = termHashes;
       listIndexes = new int[termHashes.length];
+    }
+
+    /** Counts each of its lists whole, because the other queries in one may be removed. */
+    public long estimateHeapBytes() {
+      return (long) BYTES_PER_LISTED_TERM * termHashes.length;
     }
   }
 

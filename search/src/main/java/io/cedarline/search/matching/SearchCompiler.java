@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SearchCompiler {
   private static final int MAX_SHARED_SORT_COUNT = 256;
+  private static final int BYTES_PER_SORT = 640;
+  private static final int BYTES_PER_SORT_CLAUSE = 384;
 
   private final IndexSchema schema;
   private final LoadingCache<List<SortClause>, DocumentSort> sorts;
@@ -75,6 +77,11 @@ public final class SearchCompiler {
       condition = new Conditions.Bool(List.of(condition, filter), List.of(), 0, List.of());
     }
     try {
+      // The search that creates a sort pays for it. One by a shopper's location is never shared.
+      int sortBytes =
+          sorts.getIfPresent(request.sort()) == null
+              ? BYTES_PER_SORT + BYTES_PER_SORT_CLAUSE * request.sort().size()
+              : 0;
       DocumentSort sort = sorts.get(request.sort());
       compiler.getFields().addAll(sort.getFields());
       return new CompiledSearch(
@@ -84,7 +91,7 @@ public final class SearchCompiler {
           isScored,
           findScope(request),
           List.copyOf(compiler.getFields()),
-          compiler.getHeapBytes());
+          compiler.getHeapBytes() + sortBytes);
     } catch (UnmatchableQueryException _) {
       return null;
     }

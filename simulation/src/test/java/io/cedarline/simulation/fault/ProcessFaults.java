@@ -8,6 +8,7 @@ import io.cedarline.replication.ReplicationHost;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.cluster.Machine;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -79,13 +80,19 @@ public final class ProcessFaults {
   /** Slows one thread pool, on one machine or on all; for the log pool, that is a slow disk. */
   public void slowDownPool(Machine machine) {
     WorkerPool pool =
-        random.nextBoolean() ? WorkerPool.LOG : environment.pickFrom(List.of(WorkerPool.values()));
+        random.nextBoolean()
+            ? WorkerPool.LOG
+            : environment.pickFrom(List.copyOf(EnumSet.complementOf(EnumSet.of(WorkerPool.CACHE))));
+    // Both of these read the log.
+    List<WorkerPool> pools =
+        pool == WorkerPool.READ ? List.of(pool, WorkerPool.CACHE) : List.of(pool);
     Duration maxDelay = Duration.ofMillis(environment.pick(20, 200, 1500));
     environment.trace("{} tasks wait up to {}", pool, maxDelay);
     for (Machine slowed : random.nextInt(3) == 0 ? environment.getMachines() : List.of(machine)) {
       SimulatedRuntime process = slowed.getRuntime();
-      process.setMaxPoolDelay(pool, maxDelay);
-      timer.undoLater(() -> process.setMaxPoolDelay(pool, Duration.ofMillis(1)));
+      pools.forEach(each -> process.setMaxPoolDelay(each, maxDelay));
+      timer.undoLater(
+          () -> pools.forEach(each -> process.setMaxPoolDelay(each, Duration.ofMillis(1))));
     }
   }
 
