@@ -32,6 +32,8 @@ def main() -> str | None:
             call_checked(node.url, "PUT", "/_feed/pricing", consumer)
         state_file = node.data_directory / "metadata" / "cluster-state"
         wait_until(lambda: secret.encode() not in state_file.read_bytes(), 30, "encryption")
+        marker_file = state_file.with_name("unerased-credentials")
+        wait_until(lambda: not marker_file.exists(), 60, "the erasure")
         node.stop()
         plain_files = [
             str(path.relative_to(node.data_directory))

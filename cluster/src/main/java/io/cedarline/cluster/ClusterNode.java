@@ -2,6 +2,7 @@ package io.cedarline.cluster;
 
 import io.cedarline.cluster.backup.BackupService;
 import io.cedarline.cluster.byquery.ByQueryService;
+import io.cedarline.cluster.feed.CredentialEraser;
 import io.cedarline.cluster.feed.FeedService;
 import io.cedarline.cluster.health.CapacityMonitor;
 import io.cedarline.cluster.health.DelayMonitor;
@@ -416,6 +417,18 @@ public final class ClusterNode {
         .map(NodeMetadata::id)
         .sorted(Comparator.comparing(node -> !state.isLive(node)))
         .toList();
+  }
+
+  /** Call it on a secured node, before {@link #start}. */
+  public void startCredentialErasure(Path metadataDirectory) {
+    new CredentialEraser(
+            ports.runtime(),
+            ports.disk(),
+            metadataDirectory,
+            metadata::getState,
+            metadataGroup,
+            ports.logStore())
+        .start();
   }
 
   public Clock getClusterClock() {

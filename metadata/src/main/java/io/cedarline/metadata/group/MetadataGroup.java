@@ -10,6 +10,7 @@ import io.cedarline.common.transport.Transport;
 import io.cedarline.metadata.group.MetadataImage.Snapshot;
 import io.cedarline.metadata.routing.LeaderEndpoint;
 import io.cedarline.metadata.routing.ShardRpc;
+import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.StateDelta;
 import io.cedarline.replication.NotLeaderException;
 import io.cedarline.replication.ReplicatedGroup;
@@ -19,10 +20,12 @@ import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,7 @@ public final class MetadataGroup implements StateMachineFactory {
   private final List<ClusterController> controllers = new CopyOnWriteArrayList<>();
 
   private volatile @Nullable MetadataLeader leader;
+  private volatile @Nullable MetadataStateMachine latestReplica;
 
   public MetadataGroup(
       NodeRuntime runtime,
@@ -90,6 +94,17 @@ public final class MetadataGroup implements StateMachineFactory {
               ? CompletableFuture.failedFuture(new NotLeaderException(shardId, null))
               : current.runOnLoop(() -> handler.apply(current, request));
         });
+  }
+
+  /**
+   * Starts a snapshot and the trim of the log, if an open replica's state meets {@code condition}.
+   * Completes with the snapshot's index.
+   */
+  public CompletableFuture<OptionalLong> compactLog(Predicate<ClusterState> condition) {
+    MetadataStateMachine replica = latestReplica;
+    return replica == null
+        ? CompletableFuture.completedFuture(OptionalLong.empty())
+        : replica.compactLog(condition);
   }
 
   public boolean isLeading() {
@@ -150,8 +165,13 @@ public final class MetadataGroup implements StateMachineFactory {
     Executor diskExecutor = runtime.getExecutor(WorkerPool.BACKGROUND);
     AtomicFile<Snapshot> file = getSnapshotFile(directory);
     return CompletableFuture.supplyAsync(
-        () ->
-            new MetadataStateMachine(this, group, diskExecutor, file.exists() ? file.read() : null),
+        () -> {
+          MetadataStateMachine replica =
+              new MetadataStateMachine(
+                  this, group, diskExecutor, file.exists() ? file.read() : null);
+          latestReplica = replica;
+          return replica;
+        },
         diskExecutor);
   }
 

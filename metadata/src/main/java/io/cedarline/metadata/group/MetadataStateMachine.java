@@ -2,13 +2,16 @@ package io.cedarline.metadata.group;
 
 import io.cedarline.metadata.group.MetadataImage.Change;
 import io.cedarline.metadata.group.MetadataImage.Snapshot;
+import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.replication.StateMachine;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +71,19 @@ final class MetadataStateMachine implements StateMachine {
     if (appliedIndex - snapshotIndex >= SNAPSHOT_INTERVAL_ENTRIES && snapshotWrite.isDone()) {
       writeSnapshot();
     }
+  }
+
+  /** Any thread. See {@link MetadataGroup#compactLog}. */
+  CompletableFuture<OptionalLong> compactLog(Predicate<ClusterState> condition) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (closed || !snapshotWrite.isDone() || !condition.test(image.getState())) {
+            return OptionalLong.empty();
+          }
+          writeSnapshot();
+          return OptionalLong.of(appliedIndex);
+        },
+        group.getLoop());
   }
 
   private void writeSnapshot() {

@@ -193,6 +193,17 @@ public final class DurableLogStore implements LogStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> eraseEntries(ShardId shard, long lastIndex) {
+    return committer.callWithRegistry(
+        registry ->
+            registry.listGroups().stream()
+                    .anyMatch(
+                        group -> group.getShard().equals(shard) && group.storesEntryUpTo(lastIndex))
+                ? CompletableFuture.completedFuture(false)
+                : committer.eraseWrittenFrames().thenApply(_ -> true));
+  }
+
+  @Override
   public DiskStatus getDiskStatus() {
     return diskStatus;
   }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCommitter {
   private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration ERASURE_RETRY_DELAY = Duration.ofMillis(100);
 
   /** Belongs to the log thread once it is no longer the open batch. */
   private static final class Batch {
@@ -124,6 +126,34 @@ final class GroupCommitter {
   synchronized void releaseSegments(List<Segment> segments) {
     segments.forEach(registry.getSegmentTable()::release);
     getOpenBatch().releasedSegments.addAll(registry.getSegmentTable().takeReleasedSegments());
+  }
+
+  /** Completes once the write-ahead log holds none of the changes that were submitted so far. */
+  synchronized CompletableFuture<Void> eraseWrittenFrames() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    scheduleErasure(getOpenBatch().sequence, 0, result);
+    return result;
+  }
+
+  /** Each step is the callback of a batch, so it owns the file, and delays commits only briefly. */
+  private synchronized void scheduleErasure(
+      long sequence, long offset, CompletableFuture<Void> result) {
+    if (offset >= walBytes) {
+      // The deletions of released segments precede this task.
+      executors.executeOnCheckpointThread(() -> result.complete(null));
+    } else if (checkpointSequence < sequence) {
+      startCheckpoint();
+      executors.scheduleOnCheckpointThread(
+          ERASURE_RETRY_DELAY, () -> scheduleErasure(sequence, offset, result));
+    } else {
+      getOpenBatch()
+          .callbacks
+          .add(
+              () -> {
+                wal.eraseStaleFrames(offset, getCheckpointSequence());
+                scheduleErasure(sequence, offset + WriteAheadLog.SCAN_BUFFER_BYTES, result);
+              });
+    }
   }
 
   private Batch getOpenBatch() {

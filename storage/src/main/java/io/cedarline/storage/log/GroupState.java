@@ -169,6 +169,11 @@ final class GroupState {
     return Objects.requireNonNull(segments.lastEntry()).getValue();
   }
 
+  /** Returns whether a segment holds an entry up to {@code index}, also a trimmed one. */
+  synchronized boolean storesEntryUpTo(long index) {
+    return segments.floorKey(index) != null;
+  }
+
   synchronized void sealLastSegment() {
     if (!segments.isEmpty()) {
       getLastSegment().seal();

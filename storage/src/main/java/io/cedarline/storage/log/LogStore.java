@@ -49,6 +49,12 @@ public interface LogStore extends AutoCloseable {
    */
   void markSuperseded();
 
+  /**
+   * Removes the trimmed entries of {@code shard} up to {@code lastIndex} from all files. Completes
+   * with false, and changes nothing, while the group needs a segment that holds one of them.
+   */
+  CompletableFuture<Boolean> eraseEntries(ShardId shard, long lastIndex);
+
   /** Records that the disk lacks changes of an earlier run, unless no group is suspect. Blocks. */
   void markRolledBack();
 

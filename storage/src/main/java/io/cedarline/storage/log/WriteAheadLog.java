@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
@@ -77,7 +78,7 @@ final class WriteAheadLog implements AutoCloseable {
   }
 
   /** Positions grow without bound; the offset in the file is the position modulo its size. */
-  private record Frame(long sequence, long position) {}
+  private record Frame(long sequence, long position, int length) {}
 
   private final DiskFile file;
   private final long capacity;
@@ -219,9 +220,7 @@ final class WriteAheadLog implements AutoCloseable {
    * checkpointSequence}. Returns whether it did.
    */
   boolean tryAppend(long sequence, List<LogRecord> records, long checkpointSequence) {
-    while (!liveFrames.isEmpty() && liveFrames.element().sequence() <= checkpointSequence) {
-      liveFrames.remove();
-    }
+    retireFrames(checkpointSequence);
     ByteBuffer frame = encodeFrame(incarnationId, sequence, records);
     int length = frame.remaining();
     long bytesToEnd = capacity - nextPosition % capacity;
@@ -232,9 +231,39 @@ final class WriteAheadLog implements AutoCloseable {
     }
     file.write(position % capacity, frame);
     file.force();
-    liveFrames.add(new Frame(sequence, position));
+    liveFrames.add(new Frame(sequence, position, length));
     nextPosition = position + length;
     return true;
+  }
+
+  private void retireFrames(long checkpointSequence) {
+    while (!liveFrames.isEmpty() && liveFrames.element().sequence() <= checkpointSequence) {
+      liveFrames.remove();
+    }
+  }
+
+  /**
+   * Durably fills the {@link #SCAN_BUFFER_BYTES} at {@code start}, except for the frames after
+   * {@code checkpointSequence}.
+   */
+  void eraseStaleFrames(long start, long checkpointSequence) {
+    retireFrames(checkpointSequence);
+    long end = Math.min(start + SCAN_BUFFER_BYTES, capacity);
+    NavigableMap<Long, Long> liveEndsByOffset = new TreeMap<>(Map.of(end, end));
+    for (Frame frame : liveFrames) {
+      long offset = frame.position() % capacity;
+      if (offset < end && offset + frame.length() > start) {
+        liveEndsByOffset.put(offset, offset + frame.length());
+      }
+    }
+    long staleOffset = start;
+    for (Map.Entry<Long, Long> live : liveEndsByOffset.entrySet()) {
+      if (live.getKey() > staleOffset) {
+        file.write(staleOffset, WalFiller.createSectors((int) (live.getKey() - staleOffset)));
+      }
+      staleOffset = live.getValue();
+    }
+    file.force();
   }
 
   /** Returns one sector with a frame that belongs to no incarnation. */

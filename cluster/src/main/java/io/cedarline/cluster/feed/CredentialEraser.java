@@ -1,0 +1,127 @@
+package io.cedarline.cluster.feed;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.NodeRuntime;
+import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.feed.ConsumerConfig;
+import io.cedarline.feed.SinkCipher;
+import io.cedarline.metadata.group.MetadataGroup;
+import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.storage.disk.Disk;
+import io.cedarline.storage.log.LogStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes earlier cluster states from this node's metadata log and snapshot, once all sink
+ * credentials are encrypted. A marker file makes a restart repeat an unfinished erasure. It runs
+ * one step at a time, each of which schedules the next.
+ */
+public final class CredentialEraser {
+  private static final Logger logger = LoggerFactory.getLogger(CredentialEraser.class);
+  private static final Duration STEP_DELAY = Duration.ofSeconds(2);
+
+  /** A replica trims its log at one of its next ticks. */
+  private static final Duration TRIM_DELAY = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final Executor diskExecutor;
+  private final Disk disk;
+  private final Path directory;
+  private final Path markerPath;
+  private final Supplier<ClusterState> stateSupplier;
+  private final MetadataGroup group;
+  private final LogStore logStore;
+
+  /** No later entry of the metadata log has a plain credential. */
+  private long lastExposedIndex = Long.MAX_VALUE;
+
+  public CredentialEraser(
+      NodeRuntime runtime,
+      Disk disk,
+      Path directory,
+      Supplier<ClusterState> stateSupplier,
+      MetadataGroup group,
+      LogStore logStore) {
+    loop = runtime.createEventLoop("credential-eraser");
+    diskExecutor = runtime.getExecutor(WorkerPool.BACKGROUND);
+    this.disk = disk;
+    this.directory = directory;
+    markerPath = directory.resolve("unerased-credentials");
+    this.stateSupplier = stateSupplier;
+    this.group = group;
+    this.logStore = logStore;
+  }
+
+  /** Call it while the node still has the state that it stored before this start. */
+  public void start() {
+    runStep(stateSupplier.get());
+  }
+
+  private void runStep(ClusterState state) {
+    CompletableFuture.supplyAsync(() -> eraseIfNeeded(state), diskExecutor)
+        .thenCompose(erasure -> erasure)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                logger.warn("cannot erase plain sink credentials yet: {}", failure.toString());
+              }
+              loop.schedule(STEP_DELAY, () -> runStep(stateSupplier.get()));
+            });
+  }
+
+  /** Below level 4, the log can also hold the credentials of deleted consumers. */
+  private static boolean isEncrypted(ClusterState state) {
+    return state.featureLevel() >= FeatureLevel.FOURTH
+        && state.consumers().values().stream()
+            .map(ConsumerConfig::sink)
+            .filter(Objects::nonNull)
+            .noneMatch(SinkCipher::hasPlainCredentials);
+  }
+
+  private CompletableFuture<Void> eraseIfNeeded(ClusterState state) {
+    if (isEncrypted(state)) {
+      return disk.exists(markerPath) ? eraseEarlierStates() : completedFuture(null);
+    }
+    lastExposedIndex = Long.MAX_VALUE;
+    if (state.isFormed() && !disk.exists(markerPath)) {
+      disk.create(markerPath).close();
+      disk.syncDirectory(directory);
+    }
+    return completedFuture(null);
+  }
+
+  private CompletableFuture<Void> eraseEarlierStates() {
+    return group
+        .compactLog(CredentialEraser::isEncrypted)
+        .thenCompose(
+            index -> {
+              if (index.isEmpty() && logStore.getGroups().containsKey(ShardId.METADATA)) {
+                // The replica is behind, not open, or busy with another snapshot.
+                return completedFuture(false);
+              }
+              lastExposedIndex = Math.min(lastExposedIndex, index.orElse(Long.MAX_VALUE));
+              return Futures.delay(loop, TRIM_DELAY)
+                  .thenCompose(_ -> logStore.eraseEntries(ShardId.METADATA, lastExposedIndex));
+            })
+        .thenAcceptAsync(
+            isErased -> {
+              if (isErased) {
+                disk.delete(markerPath);
+                logger.info("the metadata log and snapshot hold no plain sink credentials");
+              }
+            },
+            diskExecutor);
+  }
+}
