@@ -42,6 +42,19 @@ From level 4, a node with the key replaces each plain credential in the cluster 
 That removes it from `cluster-state` on every node, and from every later metadata replica. A node without that key then cannot deliver, and says so.
 `SinkAuthorityIT.encryptsTheCredentialsThatWereStoredAsPlainText` shows it.
 
-The metadata replicas still have the plain text in old log entries (`security/plain_sink_credentials_remain_in_log.py`), and in their snapshot for up to 128 more entries. Erasing the entries is possible, but was not built. It needs a
-logged record that seals the group's segment, because recovery must assign the same segments, an overwrite of the write-ahead log's dead frames, and a durable
-note that repeats both after a crash. Even then, freed blocks and earlier volume snapshots would have the credential, so only its replacement at the sink ends the exposure.
+## The plain text is erased
+
+It remained in old log entries, in the snapshot for up to 128 more entries, and in stale frames of the write-ahead log. A secured node that has seen a state below level 4, or a plain credential, now keeps a marker file.
+Once the state has neither, `CredentialEraser` writes a snapshot, trims the log, overwrites the stale frames, and deletes the marker. That also covers the credentials of deleted consumers.
+
+| Option, on paper | Result |
+|---|---|
+| A logged record that seals the group's segment | A new format. A trim up to the last entry releases every segment anyway, so the node repeats the snapshot every 3 s until one does. |
+| Fill the write-ahead log at the next start | Simple, but a node may run for months. |
+| Overwrite it in one step | Stops all commits for 256 MiB of writing, on all nodes at once. |
+| Overwrite 128 KiB after each batch | Chosen. |
+
+In one run of three nodes on a shared machine, beside one sequential writer, all markers were gone 2.7 s after the raise. The slowest write took 25 ms, against 24 ms before.
+Tests: `EntryErasureTest`, and `security/plain_sink_credentials_remain_in_log.py`, which now waits for the marker's deletion.
+
+The cost is one rewrite of `log/wal` on each secured node. Freed blocks and earlier volume snapshots still have the credential, so only its replacement at the sink ends the exposure.
