@@ -51,3 +51,9 @@ changed. That fails if the pages are older than the task's start, if they lack t
 - A completed task no longer keeps a scan, which replaces the second point under Details. One that completes during the backup takes its plan from the first read, and its position is the end.
   A cancelled or failed one has no known position, and gets the 409. Only unfinished tasks are exported with a definition.
 - What remains: the counts of a replay are the first task's, also for a match whose edit was lost or followed the restore.
+
+## A second narrowing
+
+The next model tester found eleven more bugs here (operations-87 to 94, and 98 to 100), four of them losses. Removing the replay was weighed again. It would have ended six of them,
+but not those about which task answers a key, and an interrupted increment could then never be finished. Instead, the replay lost its partial forms: it needs all indices of the task
+in one restore, no rollover since an earlier restore, and a request that names a renamed copy. A replay that stops early reports that its counts are not stored.

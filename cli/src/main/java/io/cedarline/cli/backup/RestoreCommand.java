@@ -259,18 +259,18 @@ public final class RestoreCommand implements Callable<Integer> {
                 "next_sequence",
                 index.nextSequence() + ageMillis * BackupService.SEQUENCES_PER_MILLI)
             .put("key_watermark", index.keyWatermark());
-    return request
-        .put("request_id", UUID.randomUUID().toString())
-        .put("period_count", index.listPeriods().size())
-        .putPOJO(
-            "source",
-            Map.of(
-                "uuid",
-                index.uuid(),
-                "original_uuid",
-                Objects.requireNonNullElse(index.originalUuid(), index.uuid()),
-                "backup_millis",
-                Instant.parse(manifest.startTime()).toEpochMilli()));
+    ObjectNode source =
+        request
+            .put("request_id", UUID.randomUUID().toString())
+            .put("period_count", index.listPeriods().size())
+            .putObject("source")
+            .put("uuid", index.uuid())
+            .put("original_uuid", Objects.requireNonNullElse(index.originalUuid(), index.uuid()))
+            .put("backup_millis", Instant.parse(manifest.startTime()).toEpochMilli());
+    if (index.tasks() != null) {
+      source.put("holds_tasks", true);
+    }
+    return request;
   }
 
   private ObjectNode adaptDefinition(Manifest.Index index, AliasRestore aliases) {

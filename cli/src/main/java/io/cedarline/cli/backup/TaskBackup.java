@@ -72,7 +72,11 @@ record TaskBackup(Transfer transfer, String indexName, @Nullable List<ExportedTa
         for (JsonNode entry : entries) {
           entriesByTask
               .computeIfAbsent(entry.at("/task/id"), _ -> new ArrayList<>())
-              .add(entry.<ObjectNode>deepCopy().put("indexUuid", restore.uuid()));
+              .add(
+                  entry
+                      .<ObjectNode>deepCopy()
+                      .put("indexUuid", restore.uuid())
+                      .put("renamed", !restore.name().equals(restore.index().name())));
         }
       }
     }

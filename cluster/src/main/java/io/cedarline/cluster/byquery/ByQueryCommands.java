@@ -128,6 +128,12 @@ final class ByQueryCommands {
 
     @Override
     public ClusterState apply(ClusterState state, long epochMillis) {
+      Task stored = state.tasks().get(taskId);
+      if (documentsPerSecond == null
+          && stored != null
+          && Objects.requireNonNull(stored.byQuery()).awaitsRetry()) {
+        return state.toBuilder().putTask(Replay.abandonTask(stored, true, epochMillis)).build();
+      }
       return updateRunningTask(
           state,
           taskId,
@@ -146,7 +152,11 @@ final class ByQueryCommands {
           state,
           taskId,
           (task, last) -> {
-            ByQueryState current = correctConflictCount(last);
+            ByQueryState current =
+                Objects.requireNonNull(last.plan()).findReplay() == null
+                    ? correctConflictCount(last)
+                    : last.withCheckpoint(
+                        last.checkpoint(), Replay.createRefusal(task.indexName()));
             return task.withByQuery(current.withoutPlan())
                 .withProgress(computeFinalProgress(current))
                 .complete(epochMillis, null);
@@ -163,17 +173,14 @@ final class ByQueryCommands {
 
   /**
    * After a complete scan, each match of the start that is not counted was edited or deleted. Only
-   * a pinned plan has a total without later documents, and a backup may lack some of its matches.
+   * a pinned plan has a total without later documents.
    */
   private static ByQueryState correctConflictCount(ByQueryState state) {
     Plan plan = Objects.requireNonNull(state.plan());
     long unseenCount = state.totalCount() - state.result().countDocuments();
     // The scan also counts documents that began to match. With max_docs, the total omits conflicts.
     boolean isTooHigh = unseenCount < 0 && state.totalCount() < plan.spec().maxDocumentCount();
-    if ((unseenCount <= 0 && !isTooHigh)
-        || state.isStopped()
-        || !plan.isPinned()
-        || plan.restoration() != null) {
+    if ((unseenCount <= 0 && !isTooHigh) || state.isStopped() || !plan.isPinned()) {
       return state;
     }
     Failure failure =

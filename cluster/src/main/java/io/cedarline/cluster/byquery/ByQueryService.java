@@ -125,28 +125,29 @@ public final class ByQueryService {
       KeyedTasks earlier,
       Requester requester,
       Deadline deadline) {
-    earlier.rejectSuccessors(indices);
-    List<Task> selected = earlier.selectTasks(indices);
-    List<IndexMetadata> replacements = earlier.listReplacements(indices);
-    CompletableFuture<Task> answer = CompletableFuture.completedFuture(selected.getLast());
-    for (Task task : selected) {
-      if (Objects.requireNonNull(task.byQuery()).awaitsRetry() && earlier.hasIndex(task)) {
-        ResumeByQuery command =
-            new ResumeByQuery(
-                task.id(),
-                request.toSpec(),
-                request.documentsPerSecond(),
-                findCredentialName(requester, earlier.state()));
-        answer =
-            answer
-                .thenCompose(_ -> metadata.submit(command, deadline.getRemaining()))
-                .thenApply(state -> getByQueryTask(state, task.id()));
+    KeyedTasks candidates = earlier.omitOtherCopies(indices);
+    candidates.rejectSuccessors(indices);
+    Task task = candidates.selectTask(indices);
+    List<IndexMetadata> replacements = candidates.listReplacements(indices);
+    boolean hasStopped = task.isCompleted() && KeyedTasks.isUnfinished(task);
+    if (!replacements.isEmpty() && !(hasStopped && KeyedTasks.coversAny(task, indices))) {
+      if (request.maxDocumentCount() != Long.MAX_VALUE) {
+        candidates.rejectSharedLimit(replacements);
       }
+      return startNewTask(request, replacements, earlier, requester, deadline);
     }
-    return replacements.isEmpty()
-        ? answer
-        : answer.thenCompose(
-            _ -> startNewTask(request, replacements, earlier, requester, deadline));
+    if (!Objects.requireNonNull(task.byQuery()).awaitsRetry()) {
+      return CompletableFuture.completedFuture(task);
+    }
+    ResumeByQuery command =
+        new ResumeByQuery(
+            task.id(),
+            request.toSpec(),
+            request.documentsPerSecond(),
+            findCredentialName(requester, earlier.state()));
+    return metadata
+        .submit(command, deadline.getRemaining())
+        .thenApply(state -> getByQueryTask(state, task.id()));
   }
 
   private CompletableFuture<Task> startNewTask(
@@ -159,6 +160,10 @@ public final class ByQueryService {
     String keyText = request.idempotencyKey();
     String digest = request.computeDigest();
     ByQueryCommands.checkAdmission(earlier.state(), keyText != null, clock.getEpochMillis());
+    if (keyText != null && earlier.tasks().isEmpty()) {
+      ForgottenKeys.checkKey(
+          keyText, request.expression(), indices, earlier.state(), clock.getEpochMillis());
+    }
     return createInitialState(
             request, createRequestKey(keyText, digest, indices), indices, requester, deadline)
         .thenCompose(
@@ -229,7 +234,8 @@ public final class ByQueryService {
         indices.stream().map(IndexMetadata::findOriginalUuid).toList(),
         digest,
         retentionMillis.orElse(0) + Math.max(0, -ageMillis),
-        0);
+        0,
+        false);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ByQueryState.Restoration;
 import io.cedarline.metadata.state.ByQueryState.Result;
 import io.cedarline.metadata.state.ByQueryState.Scan;
+import io.cedarline.metadata.state.ByQueryState.Spec;
 import io.cedarline.metadata.state.ByQueryState.Target;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
@@ -25,14 +26,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param completed whether the task will write nothing more
  * @param indexUuids all indices of the task
- * @param progress null if the task has completed or has no pin, or if it may be beyond the position
- *     that the exporting node knows
+ * @param originalUuids as in {@link RequestKey}, and so is {@code renamed}
+ * @param progress null if the task has completed or has no pin, if it may be beyond the position
+ *     that the exporting node knows, or if a rollover followed its restore
  */
 public record ExportedTask(
     String id,
     Task.Type type,
     String expression,
     List<UUID> indexUuids,
+    List<UUID> originalUuids,
+    boolean renamed,
     long durationMillis,
     boolean completed,
     String keyText,
@@ -44,18 +48,19 @@ public record ExportedTask(
     @Nullable Progress progress) {
 
   public ExportedTask {
-    if (Stream.of(id, type, expression, indexUuids, keyText, requestDigest, result)
+    if (Stream.of(id, type, expression, indexUuids, originalUuids, keyText, requestDigest, result)
         .anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException(
-          "a task requires [id], [type], [expression], [indexUuids], [keyText], [requestDigest]"
-              + " and [result]");
+          "a task requires [id], [type], [expression], [indexUuids], [originalUuids],"
+              + " [keyText], [requestDigest] and [result]");
     }
   }
 
   /**
    * How far the task has come.
    *
-   * @param plan has at most the target of the backup's index, with its definition
+   * @param plan has at most the target of the backup's index, with its definition; it lacks the
+   *     query and the operation, which the retry supplies
    * @param scanOrder the indices of all targets, to which {@code position} refers
    */
   public record Progress(Plan plan, List<UUID> scanOrder, Checkpoint position) {
@@ -70,6 +75,8 @@ public record ExportedTask(
         type,
         expression,
         indexUuids,
+        originalUuids,
+        renamed,
         durationMillis,
         completed,
         keyText,
@@ -104,6 +111,8 @@ public record ExportedTask(
         task.type(),
         task.indexName(),
         key.indexUuids(),
+        key.originalUuids(),
+        key.renamed(),
         task.endMillis() == null ? 0 : Math.max(0, task.endMillis() - task.startMillis()),
         task.isCompleted() && !state.awaitsRetry(),
         key.text(),
@@ -112,9 +121,19 @@ public record ExportedTask(
         state.totalCount(),
         replay == null ? state.cancelled() : replay.cancelled(),
         state.result().withFailures(failures),
-        scan == null || !scan.plan().isPinned() || !isLatest
+        scan == null || !scan.plan().isPinned() || !isLatest || hasMissedRollover(state, index)
             ? null
             : exportProgress(scan.plan(), replay == null ? scan.position() : replay.end(), index));
+  }
+
+  /** No guard refuses a rollover while a restored task awaits its retry. */
+  private static boolean hasMissedRollover(ByQueryState state, IndexMetadata index) {
+    return state.scan() != null
+        && state.scan().plan().targets().stream()
+            .filter(target -> target.indexUuid().equals(index.uuid()))
+            .anyMatch(
+                target ->
+                    target.findDefinition(index).generation() < index.definition().generation());
   }
 
   private static Progress exportProgress(Plan plan, Checkpoint position, IndexMetadata index) {
@@ -127,8 +146,17 @@ public record ExportedTask(
                   return target.withPin(pin.withDefinition(target.findDefinition(index)));
                 })
             .toList();
+    Spec spec = plan.spec();
+    Spec limits =
+        new Spec(
+            "",
+            "",
+            spec.abortsOnConflict(),
+            spec.maxDocumentCount(),
+            spec.batchSize(),
+            spec.refreshes());
     return new Progress(
-        new Plan(plan.spec(), targets, plan.nowMillis(), null, null),
+        new Plan(limits, targets, plan.nowMillis(), null, null),
         plan.targets().stream().map(Target::indexUuid).toList(),
         position);
   }

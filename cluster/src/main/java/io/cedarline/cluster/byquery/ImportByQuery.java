@@ -10,7 +10,6 @@ import io.cedarline.metadata.group.MetadataCommand;
 import io.cedarline.metadata.routing.LeaderDirectory;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.Checkpoint;
-import io.cedarline.metadata.state.ByQueryState.Failure;
 import io.cedarline.metadata.state.ByQueryState.Pin;
 import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ByQueryState.Result;
@@ -45,10 +44,11 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
    * One task in one index.
    *
    * @param indexUuid the restored index
+   * @param renamed whether that index has another name than in the backup
    * @param contained whether the task had completed before the first page of the index was read
    * @param task as it was after the last page
    */
-  public record Entry(UUID indexUuid, boolean contained, ExportedTask task) {
+  public record Entry(UUID indexUuid, boolean renamed, boolean contained, ExportedTask task) {
     public Entry {
       Objects.requireNonNull(indexUuid, "[indexUuid] is missing");
       Objects.requireNonNull(task, "[task] is missing");
@@ -103,28 +103,25 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
     ExportedTask latest = group.stream().map(Entry::task).max(AGE_ORDER).orElseThrow();
     List<IndexMetadata> indices = group.stream().map(entry -> getIndex(state, entry)).toList();
     List<Entry> incomplete = group.stream().filter(entry -> !entry.contained).toList();
-    Scan scan = incomplete.isEmpty() ? null : createScan(latest, incomplete, state);
-    String refusal = incomplete.isEmpty() ? null : findRefusal(latest, scan);
+    // The counts and the position are those of all indices, so only all of them can continue.
+    Scan scan =
+        incomplete.isEmpty() || group.size() < latest.indexUuids().size()
+            ? null
+            : createScan(latest, incomplete, state);
     Result result =
-        refusal == null
+        incomplete.isEmpty() || scan != null
             ? latest.result()
-            : latest
-                .result()
-                .addResult(
-                    Result.ofFailure(
-                        Failure.of(
-                            latest.expression(),
-                            null,
-                            new CedarlineException(Task.CONFLICT, refusal))));
+            : latest.result().addResult(Replay.createRefusal(latest.expression()));
     ByQueryState restored =
         new ByQueryState(
             new RequestKey(
                 latest.keyText(),
                 IndexMetadata.getUuids(indices),
-                indices.stream().map(IndexMetadata::findOriginalUuid).toList(),
+                latest.originalUuids(),
                 latest.requestDigest(),
                 latest.retentionMillis(),
-                0),
+                0,
+                latest.renamed() || group.stream().anyMatch(Entry::renamed)),
             latest.totalCount(),
             -1,
             latest.cancelled(),
@@ -148,21 +145,6 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
             : "the backup may lack changes of this task; repeat its request with its key to finish"
                 + " it",
         restored);
-  }
-
-  private static @Nullable String findRefusal(ExportedTask latest, @Nullable Scan scan) {
-    if (scan == null) {
-      return "the task ran during the backup, which may lack changes that its counts include, and"
-          + " cannot be finished; search for the documents that still need the change, and send a"
-          + " query for them with a new key";
-    }
-    int targetCount = Objects.requireNonNull(latest.progress()).scanOrder().size();
-    return !latest.completed()
-            && scan.plan().targets().size() < targetCount
-            && scan.plan().spec().maxDocumentCount() != Long.MAX_VALUE
-        ? "the task shares its [max_docs] with an index that was not restored with it, so it ends"
-            + " where it was at the backup"
-        : null;
   }
 
   /** With {@code max_docs}, the task must not have advanced between its indices either. */

@@ -1,6 +1,7 @@
 package io.cedarline.cluster.byquery;
 
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
@@ -42,10 +43,48 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
   }
 
   /**
-   * Returns the tasks that answer a retry whose expression names {@code indices}: those of these
-   * indices, or else of any that exist. A task of a restored copy yields to that of its source.
+   * Omits the tasks of copies under another name, unless they are among {@code indices}. Throws a
+   * 422 if no task remains.
    */
-  List<Task> selectTasks(List<IndexMetadata> indices) {
+  KeyedTasks omitOtherCopies(List<IndexMetadata> indices) {
+    List<Task> remaining =
+        tasks.stream().filter(task -> !getKey(task).renamed() || coversAny(task, indices)).toList();
+    if (remaining.isEmpty()) {
+      throw new CedarlineException(
+          StoredOutcomes.KEY_REUSED,
+          "the idempotency key belongs to task [%s] of an index that was restored under another name; use a new key"
+              .formatted(tasks.getLast().id()));
+    }
+    return new KeyedTasks(remaining, state);
+  }
+
+  static boolean coversAny(Task task, List<IndexMetadata> indices) {
+    return indices.stream().anyMatch(index -> getKey(task).indexUuids().contains(index.uuid()));
+  }
+
+  /** Returns whether some index of {@code task} lacks a change that the request asks for. */
+  static boolean isUnfinished(Task task) {
+    ByQueryState state = Objects.requireNonNull(task.byQuery());
+    return state.awaitsRetry() || state.isStopped() || !task.isCompleted();
+  }
+
+  /**
+   * Returns the task that answers a retry whose expression names {@code indices}. Separate restores
+   * give each index a task of its own, and a finished one must not hide the others.
+   */
+  Task selectTask(List<IndexMetadata> indices) {
+    List<Task> selected = selectTasks(indices);
+    return selected.stream()
+        .filter(KeyedTasks::isUnfinished)
+        .max(Comparator.comparing(Task::isCompleted))
+        .orElseGet(selected::getLast);
+  }
+
+  /**
+   * Returns the tasks of {@code indices}, or else of any that exist. A task of a restored copy
+   * yields to that of its source.
+   */
+  private List<Task> selectTasks(List<IndexMetadata> indices) {
     List<Task> selected = selectTasksOf(indices);
     if (selected.isEmpty()) {
       selected = selectTasksOf(List.copyOf(state.indices().values()));
@@ -63,10 +102,6 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
       }
     }
     return selected;
-  }
-
-  boolean hasIndex(Task task) {
-    return getKey(task).indexUuids().stream().anyMatch(uuid -> state.findIndex(uuid).isPresent());
   }
 
   private static Set<UUID> listOriginalUuids(List<IndexMetadata> indices, Predicate<UUID> filter) {
@@ -91,9 +126,21 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
         .toList();
   }
 
+  /** Throws a 409 if a new task in {@code replacements} would apply {@code max_docs} again. */
+  void rejectSharedLimit(List<IndexMetadata> replacements) {
+    if (!listOriginalUuids(replacements, _ -> true).containsAll(collectOriginalUuids())) {
+      throw new CedarlineException(
+          Task.CONFLICT,
+          "index [%s] is from a backup without the changes of task [%s], which shares its [max_docs] with other indices; search for the documents that still need the change, and send a query for them with a new key"
+              .formatted(replacements.getFirst().name(), tasks.getLast().id()));
+    }
+  }
+
+  /** Only for a backup without tasks, whose start is by the clock of the machine that took it. */
   private static boolean precedesBackup(Task task, IndexMetadata index) {
     IndexMetadata.RestoreSource source = index.restoreSource();
     return source != null
+        && !source.holdsTasks()
         && getKey(task).indexUuids().contains(source.indexUuid())
         && task.endMillis() != null
         && task.endMillis() < source.backupMillis()
@@ -107,13 +154,18 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
   }
 
   /**
-   * Throws a 422 if an index of a task is gone without a restore, and one of {@code indices} is new
-   * to the tasks, because their counts would then seem to describe that one.
+   * Throws a 422 if an index of a task is gone without a restore that a task or {@code indices}
+   * cover, and one of {@code indices} is new to the tasks, because their counts would then seem to
+   * describe that one.
    */
   void rejectSuccessors(List<IndexMetadata> indices) {
     Set<UUID> originalUuids = collectOriginalUuids();
-    if (listOriginalUuids(List.copyOf(state.indices().values()), _ -> true)
-        .containsAll(originalUuids)) {
+    Set<UUID> presentUuids = listOriginalUuids(indices, _ -> true);
+    presentUuids.addAll(
+        listOriginalUuids(
+            List.copyOf(state.indices().values()),
+            uuid -> tasks.stream().anyMatch(task -> getKey(task).indexUuids().contains(uuid))));
+    if (presentUuids.containsAll(originalUuids)) {
       return;
     }
     for (IndexMetadata index : indices) {

@@ -2,13 +2,16 @@ package io.cedarline.cluster.byquery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.Checkpoint;
+import io.cedarline.metadata.state.ByQueryState.Failure;
 import io.cedarline.metadata.state.ByQueryState.Match;
 import io.cedarline.metadata.state.ByQueryState.Plan;
 import io.cedarline.metadata.state.ByQueryState.Restoration;
 import io.cedarline.metadata.state.ByQueryState.Result;
+import io.cedarline.metadata.state.Task;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +23,32 @@ import java.util.stream.Collectors;
  * so the scan writes each untouched match up to there. The counts already include them.
  */
 record Replay(Restoration restoration) {
+  /** Returns the failure of a restored task whose replay cannot start or finish. */
+  static Result createRefusal(String expression) {
+    return Result.ofFailure(
+        Failure.of(
+            expression,
+            null,
+            new CedarlineException(
+                Task.CONFLICT,
+                "the task ran during the backup, which may lack changes that its counts include,"
+                    + " and cannot be finished; search for the documents that still need the"
+                    + " change, and send a query for them with a new key")));
+  }
+
+  /** Returns {@code task}, which awaits a retry, as one that no retry continues. */
+  static Task abandonTask(Task task, boolean cancels, long epochMillis) {
+    ByQueryState state = Objects.requireNonNull(task.byQuery());
+    ByQueryState abandoned =
+        state
+            .withControls(state.documentsPerSecond(), cancels || state.cancelled())
+            .withCheckpoint(state.checkpoint(), createRefusal(task.indexName()))
+            .withoutPlan();
+    return task.withByQuery(abandoned)
+        .withProgress(ByQueryCommands.computeFinalProgress(abandoned))
+        .complete(epochMillis, null);
+  }
+
   /** Returns the part of {@code page} that the original task had counted or skipped. */
   List<Match> limitPage(int targetIndex, List<Match> page) {
     Checkpoint end = restoration.end();

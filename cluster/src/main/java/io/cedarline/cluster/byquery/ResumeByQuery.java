@@ -31,9 +31,13 @@ record ResumeByQuery(
     if (task == null || task.byQuery() == null || !task.byQuery().awaitsRetry()) {
       return state;
     }
-    ByQueryCommands.checkAdmission(state, false, epochMillis);
     ByQueryState restored = task.byQuery();
     Scan scan = Objects.requireNonNull(restored.scan());
+    if (scan.plan().targets().stream()
+        .anyMatch(target -> state.findIndex(target.indexUuid()).isEmpty())) {
+      return state.toBuilder().putTask(Replay.abandonTask(task, false, epochMillis)).build();
+    }
+    ByQueryCommands.checkAdmission(state, false, epochMillis);
     scan.plan().targets().forEach(target -> MatchScanner.getIndex(state, target).requireOpen());
     Restoration restoration =
         new Restoration(scan.position(), restored.cancelled(), restored.result().failures(), true);

@@ -6,6 +6,7 @@ import static io.cedarline.cluster.guarantees.ByQueryFixture.parseQuotedJson;
 import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
 import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.backup.BackupService;
 import io.cedarline.cluster.backup.RestoreSpec;
@@ -14,6 +15,7 @@ import io.cedarline.cluster.byquery.ExportedTask;
 import io.cedarline.cluster.byquery.ImportByQuery;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.metadata.state.ByQueryState;
@@ -102,7 +104,10 @@ class ByQueryRestoreTest {
           new RestoreSpec.Definition(
               "{\"index.number_of_shards\":3,\"index.number_of_replicas\":0}",
               source.definition().mappingsJson());
-      var origin = new IndexMetadata.RestoreSource(source.uuid(), source.findOriginalUuid(), 1);
+      // The start is by the clock of the machine that takes the backup, which may be ahead.
+      var origin =
+          new IndexMetadata.RestoreSource(
+              source.uuid(), source.findOriginalUuid(), Long.MAX_VALUE, true);
       UUID uuid =
           cluster.await(
               backups.beginRestore(
@@ -115,8 +120,10 @@ class ByQueryRestoreTest {
       Map<UUID, List<BackupEntry>> entriesByIndex =
           Arrays.stream(backups)
               .collect(Collectors.toMap(each -> each.source.uuid(), each -> each.entries));
+      boolean renamed =
+          !cluster.getState().findIndex(uuid).orElseThrow().name().equals(source.name());
       return BackupEntry.completeEntries(source.uuid(), entriesByIndex).stream()
-          .map(entry -> new ImportByQuery.Entry(uuid, entry.contained(), entry.task()))
+          .map(entry -> new ImportByQuery.Entry(uuid, renamed, entry.contained(), entry.task()))
           .toList();
     }
   }
@@ -366,5 +373,110 @@ class ByQueryRestoreTest {
     assertThat(fixture.listIds()).isEmpty();
     fixture.expression = other;
     assertThat(fixture.listIds()).isEqualTo(formatIds(MAX_DOCUMENT_COUNT, DOCUMENT_COUNT));
+  }
+
+  private void deleteIndex(String name) {
+    cluster.await(fixture.getProcess().getIndices().deleteIndices(name, false, TIMEOUT));
+  }
+
+  private void assertKeyIsRefused(int status) {
+    assertThatThrownBy(() -> fixture.submitTask(QUERY))
+        .rootCause()
+        .isInstanceOfSatisfying(
+            CedarlineException.class,
+            error -> assertThat(error.getType().status()).isEqualTo(status));
+  }
+
+  @Test
+  void taskThatFollowedTheBackupRunsAgain() {
+    Backup backup = new Backup(INDEX, () -> {});
+    runTask();
+    replaceIndices(backup);
+
+    runTask();
+
+    assertThat(fixture.listIds()).isEqualTo(formatIds(MAX_DOCUMENT_COUNT, DOCUMENT_COUNT));
+  }
+
+  @Test
+  void cancellationOfAWaitingTaskHolds() {
+    replaceIndices(createBackup(Overlap.PAUSES));
+    String taskId =
+        cluster.getState().tasks().values().stream()
+            .filter(task -> task.byQuery() != null && task.byQuery().awaitsRetry())
+            .findAny()
+            .orElseThrow()
+            .id();
+
+    cluster.await(fixture.getProcess().getByQuery().cancelTask(taskId, TIMEOUT));
+
+    assertKeyChangesNothing();
+  }
+
+  @Test
+  void cancelledReplayReportsThatItsCountsAreNotStored() {
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    replaceIndices(createBackup(Overlap.ENDS_DURING));
+    String taskId = fixture.startTask(QUERY);
+
+    cluster.await(fixture.getProcess().getByQuery().cancelTask(taskId, TIMEOUT));
+    fixture.finishTask(taskId);
+
+    assertKeyChangesNothing();
+  }
+
+  @Test
+  void finishedTaskCountsTheConflictsThatTheBackupHolds() {
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    fixture.startTask(QUERY);
+    fixture.index.write(formatId(DOCUMENT_COUNT - 1), "edit", "{'title':'lamp'}");
+    replaceIndices(new Backup(INDEX, () -> {}));
+
+    ByQueryState.Result result = runTask();
+
+    assertThat(result.changedCount()).isEqualTo(DOCUMENT_COUNT - 1);
+    assertThat(result.conflictCount()).isOne();
+  }
+
+  @Test
+  void copyDoesNotTakeTheRetryForARecreatedIndex() {
+    restoreIndices("-copy", createBackup(Overlap.PAUSES));
+    deleteIndex(INDEX);
+    cluster.createIndex(INDEX, "{\"settings\":{\"number_of_replicas\":0}}");
+
+    assertKeyIsRefused(422);
+  }
+
+  @Test
+  void taskOfTwoIndicesIsRefusedAfterSeparateRestores() {
+    String other = createOtherIndex();
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    String taskId = fixture.startTask(QUERY);
+    Backup first = new Backup(INDEX, () -> fixture.finishTask(taskId));
+    Backup second = new Backup(other, () -> {});
+    replaceIndices(first);
+    replaceIndices(second);
+
+    assertKeyChangesNothing();
+  }
+
+  @Test
+  void waitingTaskIsRefusedOnceAnIndexIsDeleted() {
+    String other = createOtherIndex();
+    fixture.startTask(QUERY);
+    replaceIndices(new Backup(INDEX, () -> {}), new Backup(other, () -> {}));
+    deleteIndex(other);
+
+    assertKeyChangesNothing();
+  }
+
+  @Test
+  void sharedLimitIsNotAppliedAgainToAnIndexFromAnEarlierBackup() {
+    createOtherIndex();
+    Backup backup = new Backup(INDEX, () -> {});
+    runTask();
+    replaceIndices(backup);
+
+    assertKeyIsRefused(409);
   }
 }

@@ -48,6 +48,7 @@ public record ByQueryState(
    * @param originalUuids their {@link IndexMetadata#findOriginalUuid}
    * @param ageMillis the monotonic time that has certainly passed since the end; 0 below feature
    *     level 4
+   * @param renamed whether the task was restored with an index that got another name
    */
   public record RequestKey(
       String text,
@@ -55,15 +56,16 @@ public record ByQueryState(
       List<UUID> originalUuids,
       String requestDigest,
       long retentionMillis,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageMillis) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageMillis,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed) {
     public RequestKey withRetention(long newRetentionMillis) {
       return new RequestKey(
-          text, indexUuids, originalUuids, requestDigest, newRetentionMillis, ageMillis);
+          text, indexUuids, originalUuids, requestDigest, newRetentionMillis, ageMillis, renamed);
     }
 
     public RequestKey withAge(long newAgeMillis) {
       return new RequestKey(
-          text, indexUuids, originalUuids, requestDigest, retentionMillis, newAgeMillis);
+          text, indexUuids, originalUuids, requestDigest, retentionMillis, newAgeMillis, renamed);
     }
   }
 

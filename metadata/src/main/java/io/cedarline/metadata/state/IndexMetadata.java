@@ -58,8 +58,17 @@ public record IndexMetadata(
    * The index that a backup was taken of, and the start of that backup in epoch milliseconds.
    *
    * @param originalUuid the first index in the chain of restores that led to {@code indexUuid}
+   * @param holdsTasks whether the backup holds keyed by-query tasks, as from feature level 4
    */
-  public record RestoreSource(UUID indexUuid, UUID originalUuid, long backupMillis) {
+  public record RestoreSource(
+      UUID indexUuid,
+      UUID originalUuid,
+      long backupMillis,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean holdsTasks) {
+    public RestoreSource(UUID indexUuid, UUID originalUuid, long backupMillis) {
+      this(indexUuid, originalUuid, backupMillis, false);
+    }
+
     /** Two indices of one backup are created in the order of their names, which means nothing. */
     private boolean isSiblingOf(RestoreSource other) {
       return backupMillis == other.backupMillis && !indexUuid.equals(other.indexUuid);

@@ -178,7 +178,8 @@ final class BackupJson {
         new IndexMetadata.RestoreSource(
             parseUuid(uuid),
             parseUuid(options.getString("original_uuid", uuid)),
-            readPosition(options, "backup_millis"));
+            readPosition(options, "backup_millis"),
+            options.getBoolean("holds_tasks", false));
     options.rejectUnreadKeys();
     return source;
   }
