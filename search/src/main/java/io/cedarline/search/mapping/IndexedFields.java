@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** Some fields and nested paths of {@code schema}, whose indexed values others may change. */
 public record IndexedFields(IndexSchema schema, Set<String> names) {
   private static final List<String> CHILD_SECTIONS = List.of("properties", "fields");
+  private static final List<String> OBJECT_TYPES = List.of("object", "nested");
 
   /** These affect a mapped field only if a new field copies its values there. */
   private static final List<String> DYNAMIC_PARAMETERS =
@@ -24,13 +25,38 @@ public record IndexedFields(IndexSchema schema, Set<String> names) {
 
   /** Returns false only if {@code other} indexes every source in these fields as {@code schema}. */
   public boolean mayDifferIn(IndexSchema other) {
-    return other.findDefect().isPresent()
-        || (!hasSameAnalysis(other.getSettings()) && names.stream().anyMatch(this::isAnalyzed))
-        || hasDifference("", schema.parseMappingsJson(), other.parseMappingsJson());
+    if (other.findDefect().isPresent()
+        || (!hasSameAnalysis(other.getSettings()) && names.stream().anyMatch(this::isAnalyzed))) {
+      return true;
+    }
+    JsonNode ownRoot = schema.parseMappingsJson();
+    JsonNode otherRoot = other.parseMappingsJson();
+    return hasDifference("", ownRoot, otherRoot)
+        || (Stream.of(ownRoot, otherRoot)
+                .anyMatch(root -> copiesToNames(root.path("dynamic_templates")))
+            && mayMapOtherFields(ownRoot, otherRoot));
+  }
+
+  /**
+   * Returns whether a dynamic template may apply to a value under only one of two mappings, as
+   * after the removal of its field or a change of {@code dynamic} or {@code enabled} above it.
+   */
+  private static boolean mayMapOtherFields(JsonNode own, JsonNode other) {
+    if (other.isMissingNode()) {
+      return true;
+    }
+    boolean isObject = OBJECT_TYPES.contains(other.path("type").asText("object"));
+    return isObject
+        && (!selectParameters(own).equals(selectParameters(other))
+            || streamKeys(own.path("properties"), other.path("properties"))
+                .anyMatch(
+                    key ->
+                        mayMapOtherFields(
+                            own.path("properties").path(key), other.path("properties").path(key))));
   }
 
   private boolean hasSameAnalysis(IndexSettings other) {
-    return schema.getSettings().hasSameAnalysis(other)
+    return SynonymUpdates.hasSameIndexingAnalysis(schema, other)
         && schema.getSettings().getAnalysisVersion() == other.getAnalysisVersion();
   }
 
@@ -62,13 +88,17 @@ public record IndexedFields(IndexSchema schema, Set<String> names) {
   }
 
   private boolean hasDifferentChild(String path, JsonNode own, JsonNode other) {
-    return Stream.concat(own.propertyStream(), other.propertyStream())
-        .map(Map.Entry::getKey)
-        .distinct()
+    return streamKeys(own, other)
         .anyMatch(
             key ->
                 hasDifference(
                     path.isEmpty() ? key : path + "." + key, own.path(key), other.path(key)));
+  }
+
+  private static Stream<String> streamKeys(JsonNode own, JsonNode other) {
+    return Stream.concat(own.propertyStream(), other.propertyStream())
+        .map(Map.Entry::getKey)
+        .distinct();
   }
 
   private static ObjectNode selectParameters(JsonNode mapping) {

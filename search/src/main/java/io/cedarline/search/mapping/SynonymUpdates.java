@@ -1,6 +1,7 @@
 package io.cedarline.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.index.IndexSettings;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,26 @@ public final class SynonymUpdates {
     DefinitionValidator validator = new DefinitionValidator(schema);
     String _ =
         validator.validateMappings(validator.validateSettings(updated), schema.parseMappingsJson());
+  }
+
+  /** Returns whether {@code other} differs at most in synonyms that only searches use. */
+  static boolean hasSameIndexingAnalysis(IndexSchema schema, IndexSettings other) {
+    JsonNode analysis = schema.getSettings().getAnalysis();
+    Set<String> indexingFilters = findIndexingFilters(schema, analysis);
+    return omitSearchSynonyms(analysis, indexingFilters)
+        .equals(omitSearchSynonyms(other.getAnalysis(), indexingFilters));
+  }
+
+  private static JsonNode omitSearchSynonyms(JsonNode analysis, Set<String> indexingFilters) {
+    JsonNode copy = analysis.deepCopy();
+    copy.path("filter")
+        .forEachEntry(
+            (name, filter) -> {
+              if (!indexingFilters.contains(name) && filter instanceof ObjectNode definition) {
+                definition.remove("synonyms");
+              }
+            });
+    return copy;
   }
 
   /** Includes the filters of dynamic templates. */

@@ -45,4 +45,53 @@ class IndexedFieldsTest {
     assertThat(new IndexedFields(createSchema(MAPPINGS), Set.of(field)).mayDifferIn(changed))
         .isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true  | all   | {'attributes':{'dynamic':true}}
+          true  | all   | {'attributes':{'properties':{'inner':{'dynamic':true}}}}
+          true  | all   | {'raw':{'enabled':true}}
+          true  | all   | {'city':null}
+          false | all   | {'city':{'ignore_above':3},'price':{'type':'long'}}
+          false | all   | {}
+          false | title | {'attributes':{'dynamic':true}}
+          """)
+  void findsTheChangesThatLetATemplateCopyOtherValues(
+      boolean expected, String field, String properties) {
+    String mappings =
+        """
+        {'dynamic_templates':[{'strings':{'match':'*','mapping':{'type':'text','copy_to':'all'}}}],
+         'properties':{'all':{'type':'text'},'title':{'type':'text'},'city':{'type':'keyword'},
+          'attributes':{'dynamic':false,'properties':{}},'raw':{'type':'object','enabled':false}}}
+        """;
+    IndexSchema changed =
+        createSchema(
+            MappingOverlay.applyUpdate(
+                    parseJson(mappings), parseJson("{'properties':" + properties + "}"))
+                .toString());
+
+    assertThat(new IndexedFields(createSchema(mappings), Set.of(field)).mayDifferIn(changed))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, standard", "true, expanding"})
+  void synonymsCountOnlyIfTheyAnalyzeDocuments(boolean expected, String indexAnalyzer) {
+    String settings =
+        """
+        {'analysis':{'filter':{'rules':{'type':'synonym','synonyms':['sofa, couch']}},
+          'analyzer':{'expanding':{'tokenizer':'standard','filter':['rules']}}}}
+        """;
+    String mappings =
+        "{'properties':{'title':{'type':'text','analyzer':'%s','search_analyzer':'expanding'}}}"
+            .formatted(indexAnalyzer);
+    IndexedFields fields = new IndexedFields(createSchema(settings, mappings), Set.of("title"));
+
+    assertThat(fields.mayDifferIn(createSchema(settings.replace("couch", "divan"), mappings)))
+        .isEqualTo(expected);
+  }
 }
