@@ -55,7 +55,8 @@ record Assignment(List<String> path, Operator operator, JsonNode operand) {
       throw createTypeError(current.getNodeType());
     }
     double addend = operator.isAddition() ? operand.doubleValue() : -operand.doubleValue();
-    if (!Double.isFinite(current.doubleValue() + addend)) {
+    double sum = current.doubleValue() + addend;
+    if (!Double.isFinite(sum)) {
       throw createError("would overflow a double");
     }
     boolean keepsType = operator.isCompound() && current.isIntegralNumber();
@@ -67,12 +68,15 @@ record Assignment(List<String> path, Operator operator, JsonNode operand) {
     } else if (keepsType && addend == Math.rint(addend)) {
       return createInteger(
           current.bigIntegerValue().add(new BigDecimal(addend).toBigInteger()), isInt(current));
-    } else if (keepsType && document.isIntegerField(path)) {
+    } else if (operator.isCompound()
+        && addend != Math.rint(addend)
+        && (keepsType || sum != Math.rint(sum))
+        && document.isIntegerField(path)) {
       throw createError(
           "is mapped as an integer, so it cannot change by the fraction [%s]; change its type with [_rollover]"
               .formatted(operand.asText()));
     }
-    return DoubleNode.valueOf(current.doubleValue() + addend);
+    return DoubleNode.valueOf(sum);
   }
 
   private CedarlineException createTypeError(JsonNodeType currentType) {

@@ -45,6 +45,8 @@ class UpdateScriptTest {
           """
           $.a += params.n; $.a++; $['a'] -= -1; | {'b':1e3,'a':1,'c':'😀'} | {'b':1e3,'a':5,'c':'😀'}
           $.a -= params['half']                 | {'a':20}                 | {'a':19.5}
+          $.stock -= 0.5                        | {'stock':19.5}           | {'stock':19.0}
+          $.stock -= 1                          | {'stock':19.5}           | {'stock':18.5}
           $.price -= 0.5                        | {'price':20}             | {'price':19.5}
           $.stock += 1.0                        | {'stock':9007199254740992} | {'stock':9007199254740993}
           $.offer.status = 'sold'     | {'offer':{'likes':1},'offer.status':'a'} | {'offer':{'likes':1},'offer.status':'sold'}
@@ -106,6 +108,12 @@ class UpdateScriptTest {
                     "{'a':2147483647,'text':'1','stock':20,'offer':{'likes':1},'offer.likes':2}"))
         .isInstanceOf(CedarlineException.class)
         .hasMessageContaining(expectedReason);
+  }
+
+  @Test
+  void refusesAFractionInAnIntegerThatIsSpelledAsADecimal() {
+    assertThatThrownBy(() -> applyScript("$.stock -= 0.5", "{'stock':20.0}"))
+        .hasMessageContaining("mapped as an integer");
   }
 
   @Test
