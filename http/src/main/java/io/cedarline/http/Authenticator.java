@@ -42,13 +42,12 @@ record Authenticator(Map<String, Principal> configuredKeys, CredentialVerifier v
    * request needs confirmed credentials.
    */
   CompletableFuture<RestResponse> handleRevocable(RestRequest request, RestHandler handler) {
-    if (request.getRoute().role() == Role.WRITE) {
-      return handler.handle(request);
-    }
     if (request.getRoute().skipsCredentialConfirmation()) {
-      return handler.handle(request).whenComplete((_, _) -> request.checkCredential());
+      return request.getRoute().role() == Role.WRITE
+          ? handler.handle(request)
+          : handler.handle(request).whenComplete((_, _) -> request.checkCredential());
     }
-    return (request.isAdministrativeChange()
+    return (request.isAdministrativeChange() || request.getRoute().role() == Role.WRITE
             ? verifier.awaitLatestCredentials()
             : verifier.awaitAcknowledgedCredentials())
         .thenComposeAsync(

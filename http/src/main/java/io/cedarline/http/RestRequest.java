@@ -60,6 +60,11 @@ public final class RestRequest {
     return getRoute().role() == Role.ADMIN && !getRoute().methods().contains(Method.GET);
   }
 
+  /** Returns false for a key of the configuration, even if a stored credential has its name. */
+  public boolean hasStoredCredential() {
+    return head.authentication().isRevocable();
+  }
+
   /** Returns a path parameter that every template of the route has. */
   public String getPathParameter(String name) {
     return Objects.requireNonNull(findPathParameter(name), name);

@@ -87,9 +87,10 @@ public record Route(
     }
 
     /**
-     * Declares a read that does not wait for a confirmation of its credential, because a fence
+     * Declares a request that does not wait for a confirmation of its credential, because a fence
      * refuses it after a change to a credential, or because it calls {@link
-     * RestRequest#confirmCredential}.
+     * RestRequest#confirmCredential}. With {@link Role#WRITE}, the handler must itself call {@link
+     * RestRequest#checkCredential} before it changes anything.
      */
     public Builder withoutCredentialConfirmation() {
       skipsCredentialConfirmation = true;

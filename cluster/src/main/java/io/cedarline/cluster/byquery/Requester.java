@@ -9,7 +9,7 @@ public interface Requester {
   /** Throws if this node has learned that the client's credential has changed. */
   void checkCredential();
 
-  /** Returns the name of the client's principal. */
+  /** Returns the name of the client's stored credential, or null for a key of the configuration. */
   default @Nullable String getName() {
     return null;
   }

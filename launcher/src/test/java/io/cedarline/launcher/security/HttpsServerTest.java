@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.client.http.ConnectionSettings;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.security.Principal;
 import io.cedarline.common.security.Role;
 import io.cedarline.http.Authentication;
@@ -55,6 +57,38 @@ class HttpsServerTest {
     }
   }
 
+  /** Learns of the deletion of every API key only when it reads the latest credentials. */
+  private static final class LaggingVerifier implements CredentialVerifier {
+    private volatile boolean knowsDeletion;
+
+    @Override
+    public CompletableFuture<Optional<Authentication>> verifyApiKey(String digest) {
+      Principal writer = new Principal("writer", List.of(Role.WRITE), List.of());
+      return CompletableFuture.completedFuture(
+          Optional.of(new Authentication(writer, this::checkCredential)));
+    }
+
+    private void checkCredential() {
+      if (knowsDeletion) {
+        throw new CedarlineException(ErrorType.UNAUTHENTICATED, "the key was deleted");
+      }
+    }
+
+    @Override
+    public CompletableFuture<Optional<Authentication>> verifyPassword(
+        String name, String password, InetAddress client) {
+      return EMPTY.verifyPassword(name, password, client);
+    }
+
+    @Override
+    public CompletableFuture<?> awaitLatestCredentials() {
+      knowsDeletion = true;
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  private CredentialVerifier verifier = new DelayedVerifier();
+
   @TempDir private Path directory;
   private HttpServer server;
 
@@ -84,7 +118,7 @@ class HttpsServerTest {
             32 << 20,
             16,
             stallTimeout);
-    server = new HttpServer(config, router, new DelayedVerifier());
+    server = new HttpServer(config, router, verifier);
     server.listen();
   }
 
@@ -127,6 +161,15 @@ class HttpsServerTest {
         .containsSubsequence(
             "length=1000000", "HTTP/1.1 401", "is missing", "HTTP/1.1 401", "is wrong", "length=7");
     assertThat(responses).doesNotContain("length=300000", "length=200000");
+  }
+
+  @Test
+  void confirmsTheCredentialOfAWriteWhoseHandlerDoesNot() throws IOException {
+    verifier = new LaggingVerifier();
+    startServer(LONG_TIMEOUT);
+
+    assertThat(exchangeOverTls(formatPost("Authorization: ApiKey key\r\nConnection: close", 7)))
+        .contains("HTTP/1.1 401", "the key was deleted");
   }
 
   @Test

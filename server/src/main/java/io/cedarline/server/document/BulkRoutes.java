@@ -36,6 +36,7 @@ public final class BulkRoutes {
   public void register(Router router) {
     router.add(
         Route.of(Role.WRITE, POST, PUT)
+            .withoutCredentialConfirmation()
             .at("/_bulk", "/{index}/_bulk")
             .withParameters(DocumentParameters.WRITE)
             .withParameters(DocumentParameters.SOURCE)

@@ -57,8 +57,8 @@ public record ByQueryRoutes(
     }
 
     @Override
-    public String getName() {
-      return request.getPrincipal().name();
+    public @Nullable String getName() {
+      return request.hasStoredCredential() ? request.getPrincipal().name() : null;
     }
 
     @Override
@@ -71,6 +71,7 @@ public record ByQueryRoutes(
     for (Task.Type type : List.of(Task.Type.UPDATE_BY_QUERY, Task.Type.DELETE_BY_QUERY)) {
       router.add(
           Route.of(Role.WRITE, POST)
+              .withoutCredentialConfirmation()
               .at("/{index}/_" + type.getApiName())
               .withParameters(IndexSelection.PARAMETERS)
               .withParameters(

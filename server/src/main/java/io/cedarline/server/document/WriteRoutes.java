@@ -66,6 +66,7 @@ public final class WriteRoutes {
 
   private static Route.Builder startRoute(Method... methods) {
     return Route.of(Role.WRITE, methods)
+        .withoutCredentialConfirmation()
         .withParameters(DocumentParameters.WRITE)
         .withParameters(ConditionFields.SEQUENCE_NAMES)
         .withParameters(ConditionFields.VERSION_NAMES);

@@ -33,12 +33,14 @@ public final class RefreshRoutes {
   public void register(Router router) {
     router.add(
         Route.of(Role.WRITE, POST, GET)
+            .withoutCredentialConfirmation()
             .at("/_refresh", "/{index}/_refresh")
             .withParameters(IndexSelection.PARAMETERS)
             .withParameters("timeout")
             .handledBy(this::refreshIndices));
     router.add(
         Route.of(Role.WRITE, POST, GET)
+            .withoutCredentialConfirmation()
             .at("/_flush", "/{index}/_flush")
             .withParameters(IndexSelection.PARAMETERS)
             .withParameters("timeout", "force", "wait_if_ongoing")
