@@ -4,5 +4,5 @@
 - **How it showed:** With a stored user `admin` of role `read`, the first admin's key got 403 for `_update_by_query`.
 - **Cause:** A task recorded the principal's name whenever a stored credential had that name.
 - **Fix:** It records the name only if the request was authenticated by the stored credential.
-- **Test:** `security/stored_user_blocks_task_of_configured_key.py`.
+- **Test:** `AccessControlIT.storedUserDoesNotAffectTheTasksOfAConfiguredKeyWithItsName` and `security/stored_user_blocks_task_of_configured_key.py`.
 - **Cost:** None.

@@ -519,6 +519,18 @@ class AccessControlIT {
   }
 
   @Test
+  void storedUserDoesNotAffectTheTasksOfAConfiguredKeyWithItsName() throws IOException {
+    String name =
+        assertStatus(sendAsAdmin("GET", "/_security/whoami", null), 200).get("name").asText();
+    putUser(name, "{\"password\":\"%s\",\"roles\":[\"read\"]}".formatted(PASSWORD));
+    ApiResponse response =
+        sendAsAdmin("POST", "/listings/_delete_by_query", "{\"query\":{\"match_none\":{}}}");
+    assertStatus(sendAsAdmin("DELETE", "/_security/users/" + name, null), 200);
+
+    assertStatus(response, 200);
+  }
+
+  @Test
   void byQueryTasksNeedBothReadAndWrite() throws IOException {
     String body = "{\"query\":{\"match_none\":{}}}";
     for (ApiClient client : clientsByRole.values()) {
