@@ -184,6 +184,7 @@ showed, its cause, the fix and its test. A duplicate is named in the title of th
 | [vector-search](vector-search.md) | Vector and hybrid search |
 | [verification](verification.md) | Black-box verification |
 | [verifying-name-switches](verifying-name-switches.md) | Verifying alias switches and index deletions |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time goes |
 | [write-admission](write-admission.md) | Writes are admitted at the rate of indexing |
 | [write-hazards](write-hazards.md) | Duplicated and lost writes under default settings |
 | [write-path](write-path.md) | The cost of an edit |
