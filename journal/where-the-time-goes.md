@@ -56,7 +56,7 @@ the transport, HTTP and sink threads, with their parsing and merging. The load's
 
 ## Why the last were last
 
-- **The load has no long tail.** In all five runs that finished, the nodes ended within the same second. Each bulk spans all shards, so the slowest node paces the others, which were idle for 4 to 8% of the time.
+- **The load has no long tail.** In all five runs that finished, the nodes ended within the same second. Each bulk spans all shards, and a refresh ends the load, so the slowest node paces the others. They were idle for 4 to 8% of the time.
 - **The nodes are busy, and about equally.** In this run the busiest is 3 to 10 points above the median. Its excess is background work that moves from run to run: merges, or compilation.
 - **The slowest 1% of requests were not traced one by one.** At half the saturation rate, the search p99 of the four runs with little stolen time in that phase was 41, 46, 45 and 91 ms, with 0.6, 0.7, 0.9 and 1.4% of the time in
   pauses. A search waits for four nodes, so pauses are the suspect. With two cores, a merge or a compilation also takes half of a node.
@@ -68,7 +68,7 @@ the transport, HTTP and sink threads, with their parsing and merging. The load's
 The machines are busy, so each needs less to do. No speed work followed, because losses are still open.
 
 1. The network threads take more than the queries, at a fan-out of only 4. They take 1 ms for each edit, and about 0.5 ms more for each search.
-2. A single edit takes 3.2 ms of CPU at this rate, 16 times the libraries' cost. Only about a tenth of it is in the threads that index. With 39 edits a second for each shard, few edits share a message or a sync.
+2. A single edit takes 3.2 ms of CPU at this rate, 16 times the libraries' cost. Under a tenth of it is in the threads that index. With 116 edits a second for each shard, few edits share a message or a sync.
 3. The JIT compiler takes over a quarter of the load, and 10% after four minutes. Twelve small JVMs overstate that; at full size it is spread over four times the cores.
 
 Resident data, merges and the fetch cache are understated, because the shards have 1/33 of their full size.
