@@ -23,7 +23,7 @@ From level 4, `ClockJumpExchange` adds three things:
 - `confirm_clock` goes to every node, and needs a majority. The others learn it by the second rule.
 
 A node that starts with a slow clock is overruled by its peers, and its time then jumps too. That is no evidence of a wrong time, and at a full
-restart it would spread. So the result of the first comparison is no jump, unless the wall clock has stepped. Exempting every process whose
+restart it would spread. So the result of the [first comparison with a majority](bugs/core-91-gaps-at-restarts.md) is no jump, unless the wall clock has stepped. Exempting every process whose
 wall clock never stepped was wrong once clocks were [compared every minute](bugs/core-71-drifted-clock.md): the last node that a step reaches
 follows the majority first, and would never see a jump.
 

@@ -125,6 +125,52 @@ class CommonClockStepTest {
   }
 
   @Test
+  void nodeThatStartsWithTheTimeOfAnOverruledPeerSeesAJump() {
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    stepClocks(List.of(cluster.getNode(0)), STEP);
+    cluster.runFor(Duration.ofSeconds(4));
+    restartAhead(List.of(cluster.getNode(1)));
+
+    assertThat(countDocumentsLater("tomorrow")).isEqualTo(DOCUMENT_COUNT);
+    assertThat(listProblems()).anyMatch(problem -> problem.contains("[n1] delays expiry"));
+  }
+
+  @Test
+  void slowClockThatFirstMeetsOnePeerCausesNoJump() {
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNode(2).setWallClockOffset(STEP.negated());
+    cluster.getNode(2).start();
+    cluster.getNode(0).start();
+    cluster.runFor(Duration.ofSeconds(10));
+    // The last node asks for jumps only after the majority has overruled the slow clock.
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().equals("shard.read_clock_jump"));
+    cluster.getNode(1).start();
+    cluster.awaitAllNodes();
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(10));
+    stepClocks(List.of(cluster.getNode(2)), STEP);
+    saveDocuments("past", Duration.ofHours(-1));
+
+    assertThat(countDocumentsLater("past")).isZero();
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void stepThatIsCorrectedAfterARollingRestartNeedsNoConfirmation() {
+    stepClocks(cluster.getNodes(), STEP);
+    for (SimulatedNode node : cluster.getNodes()) {
+      cluster.runFor(Duration.ofSeconds(20));
+      restartAhead(List.of(node));
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    stepClocks(cluster.getNodes(), STEP.negated());
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
   void correctedStepNeedsNoConfirmation() {
     saveDocuments("tomorrow", Duration.ofDays(1));
     stepClocks(cluster.getNodes(), STEP);

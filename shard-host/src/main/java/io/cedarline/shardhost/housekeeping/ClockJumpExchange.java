@@ -27,8 +27,13 @@ import java.util.function.Function;
  * as after the suspension of its machine or a confirmation that it has missed. Thread-safe.
  */
 public final class ClockJumpExchange {
-  /** {@code isInformed} is false until the node has asked its peers for missed jumps. */
-  record Report(long confirmedMillis, boolean hasJump, boolean isInformed) {}
+  /**
+   * A node's confirmed time.
+   *
+   * @param isInformed false until the node has asked its peers for missed jumps
+   * @param isAgreed whether {@code confirmedMillis} continues the last time of a majority
+   */
+  record Report(long confirmedMillis, boolean hasJump, boolean isInformed, boolean isAgreed) {}
 
   private record Answer(Report report, long confirmedOrigin) {}
 
@@ -70,7 +75,10 @@ public final class ClockJumpExchange {
     boolean wasInformed = isInformed;
     ConfirmedClock.Reading reading = confirmedClock.readClock();
     return new Report(
-        reading.confirmedOrigin() + clock.getMonotonicMillis(), reading.hasJump(), wasInformed);
+        reading.confirmedOrigin() + clock.getMonotonicMillis(),
+        reading.hasJump(),
+        wasInformed,
+        clock.isAgreed(reading.confirmedOrigin()));
   }
 
   /** Returns the time without unconfirmed jumps, or empty while this node may have missed one. */
@@ -122,13 +130,27 @@ public final class ClockJumpExchange {
   }
 
   private void adoptJumps(List<Answer> answers, int peerCount) {
-    answers.stream()
-        .filter(answer -> answer.report.hasJump)
-        .forEach(answer -> confirmedClock.adoptJump(answer.confirmedOrigin));
+    long origin = confirmedClock.readClock().origin();
+    List<Answer> witnesses = answers.stream().filter(answer -> showsJump(answer, origin)).toList();
+    witnesses.stream()
+        .filter(answer -> answer.report.isInformed)
+        .findFirst()
+        .ifPresent(answer -> confirmedClock.replaceRestoredOrigin(answer.confirmedOrigin));
+    witnesses.forEach(answer -> confirmedClock.adoptJump(answer.confirmedOrigin));
     boolean hasWaited = clock.getMonotonicMillis() - startMillis >= STARTUP_WAIT.toMillis();
     if (answers.size() == peerCount || (hasWaited && !answers.isEmpty())) {
       isInformed = true;
     }
+  }
+
+  /**
+   * A peer has no jump yet if this node's clock has only now made another time that of a majority.
+   * Two clocks that agree with a third can differ by twice the tolerance.
+   */
+  private static boolean showsJump(Answer answer, long origin) {
+    return answer.report.hasJump
+        || (answer.report.isAgreed
+            && origin - answer.confirmedOrigin > 2 * ClusterClock.TOLERANCE_MILLIS);
   }
 
   private static boolean confirms(Answer answer, ConfirmedClock.Reading reading) {

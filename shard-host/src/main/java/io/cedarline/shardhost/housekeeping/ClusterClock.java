@@ -1,6 +1,8 @@
 package io.cedarline.shardhost.housekeeping;
 
 import io.cedarline.common.codec.Empty;
+import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
@@ -51,6 +53,7 @@ public final class ClusterClock implements Clock {
   private volatile Origins origins;
   private volatile CompletableFuture<Void> stepComparison = CompletableFuture.completedFuture(null);
   private volatile OptionalLong maxUndisputedOrigin = OptionalLong.empty();
+  private volatile OptionalLong lastAgreedOrigin = OptionalLong.empty();
   private volatile boolean hasEverStepped;
   private @Nullable Comparison comparison;
   private boolean isConfirmed;
@@ -79,6 +82,42 @@ public final class ClusterClock implements Clock {
    */
   OptionalLong findMaxUndisputedOrigin() {
     return maxUndisputedOrigin;
+  }
+
+  /** Returns whether a majority has agreed in any comparison of this process. */
+  boolean hasEverAgreed() {
+    return lastAgreedOrigin.isPresent();
+  }
+
+  /** Returns whether {@code origin} continues the last time on which a majority agreed. */
+  boolean isAgreed(long origin) {
+    return lastAgreedOrigin.stream().anyMatch(agreed -> isWithinTolerance(agreed, origin));
+  }
+
+  /** Completes with the time, or fails with a 503 if no majority has agreed on it. */
+  public CompletableFuture<Long> readAgreedMillis() {
+    // A comparison in progress may have begun while the peers were unreachable.
+    return readAgreedMillis(2);
+  }
+
+  private CompletableFuture<Long> readAgreedMillis(int maxComparisonCount) {
+    long epochMillis = getEpochMillis();
+    if (selectPeers().isEmpty() || isAgreed(epochMillis - getMonotonicMillis())) {
+      return CompletableFuture.completedFuture(epochMillis);
+    }
+    if (maxComparisonCount == 0) {
+      return CompletableFuture.failedFuture(
+          new CedarlineException(
+              ErrorType.NO_QUORUM,
+              "no majority of the nodes agrees on the time, so [now] is unknown; correct the"
+                  + " clocks, start the stopped nodes, or use an absolute date"));
+    }
+    checkWallClock();
+    return awaitComparison().thenCompose(_ -> readAgreedMillis(maxComparisonCount - 1));
+  }
+
+  private synchronized CompletableFuture<Void> awaitComparison() {
+    return comparison == null ? CompletableFuture.completedFuture(null) : comparison.completion;
   }
 
   /** Returns whether this process has seen a step of its wall clock. */
@@ -220,6 +259,9 @@ public final class ClusterClock implements Clock {
         }
         isConfirmed = hasMajority(origins.wallOrigin);
         selectOrigin(agreedOrigin == null ? breakTie() : agreedOrigin);
+        if (agreedOrigin != null) {
+          lastAgreedOrigin = OptionalLong.of(origins.getEffectiveOrigin());
+        }
         if (!peerOrigins.isEmpty()) {
           maxUndisputedOrigin =
               OptionalLong.of(agreedOrigin == null ? Collections.min(peerOrigins) : Long.MAX_VALUE);

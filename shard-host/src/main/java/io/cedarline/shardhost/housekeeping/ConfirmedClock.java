@@ -47,8 +47,13 @@ public final class ConfirmedClock {
 
   private Reading reading;
 
-  /** Whether {@link #reading} follows the first comparison with other nodes. */
+  /** Whether {@link #reading} follows the first comparison in which a majority agreed. */
   private boolean wasCompared;
+
+  /**
+   * The origin that {@link #jumpFile} gave at the start, which lags by the time since its write.
+   */
+  private final long restoredOrigin;
 
   /** Limits the confirmed origin once this is the only node. */
   private long soleOrigin;
@@ -65,8 +70,8 @@ public final class ConfirmedClock {
     soleFile = createFile(disk, directory.resolve("confirmed-time"));
     jumpFile = createFile(disk, directory.resolve("time-before-jump"));
     long origin = readOrigin();
-    reading =
-        new Reading(origin, Math.min(origin, readStoredLimit(jumpFile, origin, Duration.ZERO)));
+    restoredOrigin = readStoredLimit(jumpFile, origin, Duration.ZERO);
+    reading = new Reading(origin, Math.min(origin, restoredOrigin));
     soleOrigin = readStoredLimit(soleFile, origin, RESTART_TOLERANCE);
     isJumpStored = jumpFile.exists();
   }
@@ -107,10 +112,10 @@ public final class ConfirmedClock {
   /** Reads the clock within the lock, because a stale origin would look like a backward step. */
   synchronized Reading readClock() {
     boolean isStarting = !wasCompared;
-    wasCompared = clock.findMaxUndisputedOrigin().isPresent();
+    wasCompared = clock.hasEverAgreed();
     long origin = readOrigin();
     int nodeCount = clock.listNodes().size();
-    // A clock that was slow at the start is overruled by the first comparison, which is no jump.
+    // A clock that was slow at the start is overruled by the first majority, which is no jump.
     boolean acceptsChange =
         nodeCount == 0 || (isStarting && !reading.hasJump() && !clock.hasEverStepped());
     long confirmedOrigin = acceptsChange ? origin : reading.confirmedOrigin;
@@ -140,6 +145,14 @@ public final class ConfirmedClock {
   synchronized void adoptJump(long maxOrigin) {
     Reading current = readClock();
     reading = new Reading(current.origin, Math.min(current.confirmedOrigin, maxOrigin));
+  }
+
+  /** Replaces a confirmed time from before this start by that of a peer which kept running. */
+  synchronized void replaceRestoredOrigin(long peerOrigin) {
+    Reading current = readClock();
+    if (current.confirmedOrigin == restoredOrigin) {
+      reading = new Reading(current.origin, Math.min(current.origin, peerOrigin));
+    }
   }
 
   /** Accepts the time of {@code confirmed}, and completes once that is durable. */
