@@ -26,6 +26,6 @@ cached, so searches with a short timeout still complete the entry between them.
 
 They cost new refusals, and smaller segments on a node with many busy shards. Speed was not measured.
 
-**Still open.** Synonyms are bounded for each index, but not in their sum. A rollover's further 15% of resident data is taken from no other budget.
+**Still open.** The sum of all synonyms has [since been fixed](guards-6-synonyms-exhaust-heap.md). A rollover's further 15% of resident data is taken from no other budget.
 Each new field still parses the mappings again, up to `total_fields.limit`. A late error of a mapped file can arrive in any code, so no handler
 can confine it. None of these was seen on real processes, and no fix was tried.

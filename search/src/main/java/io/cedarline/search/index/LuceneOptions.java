@@ -37,10 +37,10 @@ public record LuceneOptions(
   }
 
   /**
-   * Returns the heap for the vector graph of one large merge. Together they take as much as the
-   * buffers.
+   * Returns the heap for the vector graph and the completions of one large merge. Together they
+   * take as much as the buffers.
    */
-  long getMaxGraphBytes() {
+  long getMergeHeapBytes() {
     return getTotalBufferBytes() / mergeThreadCount;
   }
 

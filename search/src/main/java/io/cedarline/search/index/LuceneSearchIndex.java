@@ -126,7 +126,7 @@ final class LuceneSearchIndex implements SearchIndex {
     config.setRAMBufferSizeMB(options.ramBufferMegabytes());
     config.setMergeScheduler(mergeLimiter.createScheduler());
     config.setMergePolicy(
-        new VectorMergePolicy(new SizedMergePolicy(), options.getMaxGraphBytes()));
+        new HeapBoundedMergePolicy(new SizedMergePolicy(), options.getMergeHeapBytes()));
     // A refresh runs on a shared pool, so it must not wait for merges.
     config.setMaxFullFlushMergeWaitMillis(0);
     // A commit is valid only with its log index.

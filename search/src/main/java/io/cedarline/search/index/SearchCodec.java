@@ -7,7 +7,6 @@ import org.apache.lucene.codecs.KnnVectorsFormat;
 import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.StoredFieldsFormat;
 import org.apache.lucene.codecs.lucene104.Lucene104Codec;
-import org.apache.lucene.search.suggest.document.Completion104PostingsFormat;
 
 /**
  * Lucene's codec without stored fields. Each segment names it, and Lucene loads it as a service.
@@ -19,7 +18,7 @@ public final class SearchCodec extends FilterCodec {
     super(
         "Cedarline1",
         new Lucene104Codec() {
-          private final PostingsFormat completions = new Completion104PostingsFormat();
+          private final PostingsFormat completions = new CompletionFormat();
 
           @Override
           public PostingsFormat getPostingsFormatForField(String field) {

@@ -27,9 +27,11 @@ final class KeyFilter {
   private static final int END_OF_KEY = 0;
   private static final int MAX_WORDS_PER_DOCUMENT = 4;
 
-  /** Memoizes a pure function of a segment, for as long as the segment is reachable. */
+  /**
+   * Memoizes a pure function of a segment, while the segment is reachable and the heap has room.
+   */
   private static final Cache<IndexReader.CacheKey, Map<String, KeyFilter>> INSTANCES =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+      Caffeine.newBuilder().weakKeys().softValues().executor(Runnable::run).build();
 
   private final long[] words;
 

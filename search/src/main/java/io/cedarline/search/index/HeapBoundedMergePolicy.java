@@ -12,11 +12,11 @@ import org.apache.lucene.index.TieredMergePolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives large flushed segments their vector graphs, and keeps each merge's graph, which Lucene
- * builds on the heap, near a limit. It changes nothing in an index without vectors. The writer
- * calls it under its own lock.
+ * Gives large flushed segments their vector graphs, and keeps each merge's graph and FSTs of
+ * completions, which Lucene builds on the heap, near a limit. It changes nothing in an index
+ * without these. The writer calls it under its own lock.
  */
-final class VectorMergePolicy extends FilterMergePolicy {
+final class HeapBoundedMergePolicy extends FilterMergePolicy {
   /** Scanning fewer vectors costs little more than searching their graph. */
   private static final int MIN_GRAPH_DOCUMENT_COUNT = 1024;
 
@@ -25,33 +25,37 @@ final class VectorMergePolicy extends FilterMergePolicy {
 
   private static final int BYTES_PER_NODE = 160;
 
+  /** The compiler of an FST also keeps copies of its nodes, to share their suffixes. */
+  private static final int BYTES_PER_FST_BYTE = 2;
+
   private final TieredMergePolicy tiers;
   private final double maxSegmentMegabytes;
-  private final long maxGraphBytes;
+  private final long maxHeapBytes;
 
-  VectorMergePolicy(TieredMergePolicy tiers, long maxGraphBytes) {
+  HeapBoundedMergePolicy(TieredMergePolicy tiers, long maxHeapBytes) {
     super(tiers);
     this.tiers = tiers;
-    this.maxGraphBytes = maxGraphBytes;
+    this.maxHeapBytes = maxHeapBytes;
     maxSegmentMegabytes = tiers.getMaxMergedSegmentMB();
   }
 
-  /** Returns the fewest segments whose graphs are within the limit. */
+  /** Returns the fewest segments whose graphs and FSTs are within the limit. */
   private int limitSegmentSize(SegmentInfos segments) throws IOException {
-    long graphBytes = 0;
+    long heapBytes = 0;
     for (SegmentCommitInfo segment : segments) {
+      heapBytes += BYTES_PER_FST_BYTE * CompletionFormat.getFstBytes(segment.info);
       long connectionCount = VectorFormat.getConnectionCount(segment.info);
       if (connectionCount > 0) {
-        graphBytes +=
+        heapBytes +=
             segment.info.maxDoc() * (BYTES_PER_NODE + BYTES_PER_CONNECTION * connectionCount);
       }
     }
-    if (graphBytes > 0) {
+    if (heapBytes > 0) {
       double megabytes = (double) SizedMergePolicy.measureBytes(segments) / (1 << 20);
       tiers.setMaxMergedSegmentMB(
-          Math.min(maxSegmentMegabytes, megabytes * maxGraphBytes / graphBytes));
+          Math.min(maxSegmentMegabytes, megabytes * maxHeapBytes / heapBytes));
     }
-    return Math.toIntExact(Math.ceilDiv(graphBytes, maxGraphBytes));
+    return Math.toIntExact(Math.ceilDiv(heapBytes, maxHeapBytes));
   }
 
   @Override
@@ -61,7 +65,7 @@ final class VectorMergePolicy extends FilterMergePolicy {
     MergeSpecification merges = super.findMerges(trigger, segments, context);
     // One at a time, because Lucene blocks indexing while many merges wait.
     if (merges != null
-        || context.getMergingSegments().stream().anyMatch(VectorMergePolicy::lacksGraph)) {
+        || context.getMergingSegments().stream().anyMatch(HeapBoundedMergePolicy::lacksGraph)) {
       return merges;
     }
     for (SegmentCommitInfo segment : segments) {

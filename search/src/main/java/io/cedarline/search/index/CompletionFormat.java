@@ -1,0 +1,45 @@
+package io.cedarline.search.index;
+
+import java.io.IOException;
+import org.apache.lucene.codecs.FieldsConsumer;
+import org.apache.lucene.codecs.NormsProducer;
+import org.apache.lucene.index.Fields;
+import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.SegmentInfo;
+import org.apache.lucene.index.SegmentWriteState;
+import org.apache.lucene.search.suggest.document.Completion104PostingsFormat;
+
+/**
+ * Lucene's format of completions, which also records the size of a segment's FSTs in an attribute.
+ * It keeps the name of that format, so Lucene's own class reads it.
+ */
+final class CompletionFormat extends Completion104PostingsFormat {
+  private static final String FST_BYTES_KEY = "cedarline.completion_fst_bytes";
+  private static final String FST_EXTENSION = "lkp";
+
+  /** Returns 0 if {@code segment} has no completions, or was written by release 0.4.0. */
+  static long getFstBytes(SegmentInfo segment) {
+    return Long.parseLong(segment.getAttributes().getOrDefault(FST_BYTES_KEY, "0"));
+  }
+
+  @Override
+  public FieldsConsumer fieldsConsumer(SegmentWriteState state) throws IOException {
+    FieldsConsumer consumer = super.fieldsConsumer(state);
+    return new FieldsConsumer() {
+      @Override
+      public void write(Fields fields, NormsProducer norms) throws IOException {
+        consumer.write(fields, norms);
+      }
+
+      @Override
+      public void close() throws IOException {
+        consumer.close();
+        String fileName =
+            IndexFileNames.segmentFileName(
+                state.segmentInfo.name, state.segmentSuffix, FST_EXTENSION);
+        state.segmentInfo.putAttribute(
+            FST_BYTES_KEY, Long.toString(state.directory.fileLength(fileName)));
+      }
+    };
+  }
+}
