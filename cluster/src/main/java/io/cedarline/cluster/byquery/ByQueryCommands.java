@@ -1,5 +1,6 @@
 package io.cedarline.cluster.byquery;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.FeatureLevel;
@@ -14,6 +15,7 @@ import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ByQueryState.Result;
 import io.cedarline.metadata.state.ByQueryState.Target;
 import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.Credential;
 import io.cedarline.metadata.state.Task;
 import java.util.Collection;
 import java.util.List;
@@ -45,9 +47,33 @@ final class ByQueryCommands {
 
   private ByQueryCommands() {}
 
-  /** Changes nothing if more than {@code earlierTaskCount} tasks have the same key. */
+  /**
+   * A plan has only the name of its credential, which another may have taken since {@code verified}
+   * authenticated the request. {@code ByQueryGuard} handles a name that no longer exists.
+   */
+  static void checkCredential(ClusterState state, @Nullable Credential verified) {
+    if (verified == null) {
+      return;
+    }
+    Credential current = state.credentials().get(verified.name());
+    if (current != null && !current.secretHash().equals(verified.secretHash())) {
+      throw new CedarlineException(
+          ErrorType.UNAUTHENTICATED, verified + " was replaced, or has a new password");
+    }
+  }
+
+  /**
+   * Changes nothing if more than {@code earlierTaskCount} tasks have the same key.
+   *
+   * @param credential the stored credential of the request; null below feature level 4
+   */
   record StartByQuery(
-      String taskId, Task.Type type, String expression, ByQueryState initial, int earlierTaskCount)
+      String taskId,
+      Task.Type type,
+      String expression,
+      ByQueryState initial,
+      int earlierTaskCount,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Credential credential)
       implements MetadataCommand {
     /** A late start is harmless, because its start sequences were read while the client waited. */
     @Override
@@ -63,6 +89,7 @@ final class ByQueryCommands {
               > earlierTaskCount) {
         return state;
       }
+      checkCredential(state, credential);
       checkAdmission(state, key != null, epochMillis);
       return state.toBuilder()
           .putTask(createRunningTask(taskId, type, expression, initial, epochMillis))

@@ -19,6 +19,7 @@ import io.cedarline.metadata.routing.ShardRouter;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.ByQueryState.RequestKey;
 import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.Credential;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.metadata.state.Task;
@@ -144,7 +145,7 @@ public final class ByQueryService {
             task.id(),
             request.toSpec(),
             request.documentsPerSecond(),
-            findCredentialName(requester, earlier.state()));
+            findCredential(requester, earlier.state()));
     return metadata
         .submit(command, deadline.getRemaining())
         .thenApply(state -> getByQueryTask(state, task.id()));
@@ -174,7 +175,8 @@ public final class ByQueryService {
                         request.getType(),
                         request.expression(),
                         initial,
-                        earlier.tasks().size()),
+                        earlier.tasks().size(),
+                        findCredential(requester, earlier.state())),
                     deadline))
         .thenApply(
             state ->
@@ -184,13 +186,16 @@ public final class ByQueryService {
   }
 
   /** The key of the configuration is no stored credential, and no request can delete it. */
-  private static @Nullable String findCredentialName(Requester requester, ClusterState state) {
+  private static @Nullable Credential findCredential(Requester requester, ClusterState state) {
     String name = requester.getName();
-    return state.featureLevel() >= FeatureLevel.FOURTH
-            && name != null
-            && state.credentials().containsKey(name)
-        ? name
+    return state.featureLevel() >= FeatureLevel.FOURTH && name != null
+        ? state.credentials().get(name)
         : null;
+  }
+
+  private static @Nullable String findCredentialName(Requester requester, ClusterState state) {
+    Credential credential = findCredential(requester, state);
+    return credential == null ? null : credential.name();
   }
 
   private CompletableFuture<ClusterState> submitStart(

@@ -8,6 +8,7 @@ import io.cedarline.metadata.state.ByQueryState.Plan;
 import io.cedarline.metadata.state.ByQueryState.Restoration;
 import io.cedarline.metadata.state.ByQueryState.Scan;
 import io.cedarline.metadata.state.ClusterState;
+import io.cedarline.metadata.state.Credential;
 import io.cedarline.metadata.state.Task;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,7 @@ record ResumeByQuery(
     String taskId,
     ByQueryState.Spec spec,
     double documentsPerSecond,
-    @Nullable String credentialName)
+    @Nullable Credential credential)
     implements MetadataCommand {
   @Override
   public List<CommandTarget> listTargets(ClusterState state) {
@@ -31,6 +32,8 @@ record ResumeByQuery(
     if (task == null || task.byQuery() == null || !task.byQuery().awaitsRetry()) {
       return state;
     }
+    ByQueryCommands.checkCredential(state, credential);
+    String credentialName = credential == null ? null : credential.name();
     ByQueryState restored = task.byQuery();
     Scan scan = Objects.requireNonNull(restored.scan());
     if (scan.plan().targets().stream()

@@ -14,6 +14,7 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.simulation.KnownIssue;
+import io.cedarline.metadata.security.CredentialCommands;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.Credential;
 import io.cedarline.metadata.state.Task;
@@ -309,6 +310,37 @@ class ByQueryBoundsTest {
     fixture.cluster.createIndex(INDEX, 1);
 
     assertThatThrownBy(() -> fixture.startTask(BRAND)).hasMessageContaining("has been deleted");
+  }
+
+  @Test
+  void taskDoesNotStartIfItsCredentialIsReplacedAfterTheLastCheck() {
+    ByQueryFixture fixture = createFixture();
+    Credential credential = fixture.index.createApiKey();
+    var replacement =
+        new CredentialCommands.PutCredential(
+            new Credential(credential.kind(), credential.principal(), "another digest"));
+    fixture.requester =
+        new Requester() {
+          @Override
+          public void checkCredential() {}
+
+          @Override
+          public String getName() {
+            return credential.name();
+          }
+
+          @Override
+          public CompletableFuture<Void> confirmConnection() {
+            return fixture
+                .index
+                .deleteCredential(credential)
+                .thenCompose(_ -> fixture.getProcess().getMetadata().submit(replacement, TIMEOUT))
+                .thenAccept(_ -> {});
+          }
+        };
+
+    assertThatThrownBy(() -> fixture.startTask(BRAND)).hasMessageContaining("was replaced");
+    assertThat(fixture.listIds()).hasSize(DOCUMENT_COUNT);
   }
 
   @Test
