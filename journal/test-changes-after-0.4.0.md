@@ -24,7 +24,7 @@
 | `replaced_process_revalidates_old_disk.py` | Its set-up repeats one further write until it is acknowledged. The write without n0 is repeated for its 8 s. | The 20 writes and their check are the same. An immediate 503 would have ended the script without that check. The 503 of the set-up is identity-13. |
 | `restore_forgets_alias_switch.py` | Sends `replay` before it reads the restored feed. | The read then has every restored event, of which none may have the retry's key. |
 | `unavailable_shard_fails_other_gets.py` | Must pass. | The same steps. `paused_shard_fails_other_gets.py` shows the rest of cluster-17. |
-| `hung_former_address_is_never_skipped.py` | An expected failure, identity-13. | The same steps. |
+| `hung_former_address_is_never_skipped.py` | Was an expected failure, identity-13, and must pass since its fix. | The same steps. |
 | `trusted_old_disk_loses_writes.py` | The lagging peer stops before the node restarts, instead of after. | A peer that has seen that restart now detects the old disk, unless `trust-disk` comes first. The script shows the case that remains, without that race. |
 | `RestoredConsumerTest`, a sink with a gap in one shard | Expects both shards to fail, instead of one. | A refused restore must leave nothing in the sink. |
 | `RestoredConsumerTest`, a sink of a later epoch | Expects a refusal also without a backlog, and none if the consumer had no event. | The old rows asserted suspects-6. Every row now checks the sink's events. |
@@ -47,9 +47,18 @@
 | `VectorSearchIT`, the filtered marker | Finds the marker by its `op`, instead of as the second event, and reads the first event before the split. | It failed once with an empty `after`, as the filtered copy of the document has. Two shards deliver the copy and the marker, in no promised order. It now also checks the kinds of all three events. |
 | `ClusterSimulation`, a document that does not expire | Sends `confirm_clock`, if the seed has stepped a clock by over 10 s and health asks for it. | The correction of a majority's slow clocks is a forward jump, which must delay expiry since suspects-4; seed 17 with search replicas failed on that. The document must still expire, and without a step no confirmation is sent. |
 | `OpenSearchComparisonIT.appliesScriptsAlike` | Compares `+=` and `-=` of a fraction with OpenSearch's `a = a + b`, and of `1e7` with its integer sum. | OpenSearch drops that fraction and rounds a large `long`, which was suspects-12. The same 96 fields must be equal. |
-| The simulator's new `MajorityCheck` | Also accepts a membership that is applied within 1 s after the acknowledgement. | It failed seeds 1764 and 2844 with two of four voters. In 2844 the leader had appended the removal of a third, which counts from then, but statuses show only applied memberships. The reachable machines are still those of the request. No second reader has judged this. |
+| The simulator's new `MajorityCheck` | Also accepts a membership that is applied within 1 s after the acknowledgement. | It failed seeds 1764 and 2844 with two of four voters. In 2844 the leader had appended the removal of a third, which counts from then, but statuses show only applied memberships. The reachable machines are still those of the request. |
 | `ByQueryRestoreTest` | A task that started during the backup, advanced during it under `max_docs`, or was cancelled during it must get a 409 and change nothing. The other overlaps must finish: deletions and increments without `max_docs`, and deletions of one or two indices with it if they did not advance. | Finishing the former was unsound (core-82). It is weaker in that they no longer finish, and increments no longer have `max_docs`. It adds two concurrent tasks, and a task between two indices. |
 | `second_replay_reports_changes_that_it_omits.py`, `replay_omits_index_that_was_copied_earlier.py`, `repeat_starts_new_task_in_index_that_was_copied_earlier.py` | Accept the 409 of a task that ran during the backup, which was a failed set-up. | A refusal must change no document (in the third, no later one), and a 200 is checked as before. |
-| `ClusterSimulationTest`, seeds 811 and 1117 | Run as expected failures, instead of within the default range. | They show the open bugs core-90 and search-42. The range and its checks are unchanged. |
+| `ClusterSimulationTest`, seeds 811 and 1117 | Ran as expected failures of core-90 and search-42, and are in the default range again. | Both bugs are fixed, and each has a scripted test; that of search-42 is `SearchServiceTest.searchDoesNotJoinOneWhoseResultWouldBeTooOld`. |
 | The backup's `MockCluster` | Gives its index a well-formed UUID, as a node does. | The assertions are the same. |
 | `FieldValuesTest`, a template's `long` | Sets `analysis_version` 2. | Version 1 now marks an upgraded index, whose integers refuse fractions. The expected values are unchanged. |
+| `replaced_process_revalidates_old_disk.py`, after the fix of identity-13 | The repeated write `first` is removed, so the first write must succeed. | It undoes the retry in the set-up. |
+| `NettyTransportTest.abandonsAPeerThatNeverAnswers` | Has two more assertions. | Nothing is removed. |
+| `MaintainedResultsTest.lateRepliesAndASplitUnderEditsLeaveResultsExact`, `lateStreamDelaysABurstInsteadOfRunningIt` | Delay the pool `CACHE` as well as `READ`. | The replies to polls moved to `CACHE` (cache-6). The limits, seeds and assertions are unchanged. |
+| `ProcessFaults`, `FaultSimulation` | Pick among the former pools. In `ProcessFaults`, a slow `READ` also slows `CACHE`. | Each seed keeps its faults, and `CACHE` took over part of the work of `READ`. |
+| `plain_sink_credentials_remain_in_log.py` | Also waits, at most 60 s, until `metadata/unerased-credentials` is absent. | It stopped the node as soon as `cluster-state` lost the plain text, so no erasure after the encryption could pass (J39). A build without the fix never has that file, and is checked at the same instant as before. The check of all files is unchanged. |
+| `FenceIT.isolatedNodeServesItsOwnStateOnlyToAConfiguredKey` | The metrics must not contain the index name. | It is stricter. |
+| `HealthTest.searchesWithoutMemoryForTheirResultsAreRed` | Renders inside `runRequest`, because `renderResponse` is gone. | It is stricter: 11 rounds succeed before each refusal. It has the same 20 requests and assertion. |
+| `CompletionTest.aContextIsNormalizedFromAnalysisVersion3` | At version 3, `home`, `Home` and `HOME` match, and `Hom` and `house` do not. An explicit context `Shed` matches as sent. | It asserted search-41, that `Home` finds nothing. Version 2 is unchanged. |
+| `InferredIntegersTest`, `MappedSourceTest` | Pass level 4 to `validateIndexing`, which now takes a level. | The assertions are the same. |

@@ -57,3 +57,41 @@ Apart from `java_client_reorders_writes_after_failover_by_alias.py`, the copies 
 verdicts. They differ in paths, a port and shared helper functions. `alerts_stall_on_integer_vectors.py` lost its compact JSON when
 it was copied, and has it again. The testers' `load_history_check.py` is `history/load_under_faults_check.py`; the older script of
 that name is unchanged. The originals that have no copy were not judged.
+
+## The changes from 6479b09e to 4733d694
+
+Another model, which wrote none of them, read the changes to the 58 existing files of tests and `bin/`, and the benchmark's checker.
+No seed, timeout or limit was eased, except the two waits below, in `MajorityCheck` and for the erasure. It ran only what is named as run.
+
+### Less strict
+
+| Test | What it no longer detects | What would restore it |
+|---|---|---|
+| The simulator's `MajorityCheck` | The old check was wrong, because a membership counts from its append. The replacement is wider than that needs. It also accepts a membership that was appended after the acknowledgement, if it is applied within 1 s. It also passes if a later poll finds no status of the shard, after an earlier one found no majority. | Record the reachable replicas' last appended memberships at the acknowledgement, and check once. That needs a run of all seeds, so it remains open. |
+| `WorkloadRun.prepareReconciliation` (82df8280) | If an epoch begins during an attempt, all its answers are discarded unchecked. A new epoch also replaces the cached results that have scores, so the next attempt cannot show that one of them was stale. | Check the discarded answers too, apart from scores and their order, and report the number of attempts. It remains open. |
+| `ByQueryRestoreTest` | Tasks that started during the backup, or advanced during it under `max_docs`, must now be refused instead of finished. That is a narrower contract (core-82), and the refusal is checked strictly. No increment has `max_docs` any more, although `ENDS_BEFORE` and `PAUSES` still support it. | Run the former increment test for those two overlaps. |
+| `second_replay_reports_changes_that_it_omits.py` | It ignored the status of every reprice, so it could pass without its trigger. | Restored: only the repetition after the restore may get the 409, and not in the control. The script and its control were run, and pass. |
+
+Apart from the discarded answers, the change of `WorkloadRun` is right. It fetches the term statistics between its two reads of the epoch's id,
+it never repeats because of a mismatch, and it fails after five attempts.
+
+The three scripts that accept the 409 of a restored task now check a refusal, not a finished task. `repeat_starts_new_task_in_index_that_was_copied_earlier.py` checks only
+that the later documents remain. Finishing is covered by `ByQueryRestoreTest`.
+
+### Changes that hold
+
+| Verdict | Tests |
+|---|---|
+| Stricter | `FenceIT`, `HealthTest`, `NettyTransportTest`, `OfficialClientTasksIT`, and the new rows of `ValueHashesTest` and `UpdateScriptTest`. `replaced_process_revalidates_old_disk.py` has its original set-up again, which closes that gap of the first reading. |
+| Expected failures that must now pass | The five known issues of `console.test.js` have the same or stricter assertions. They lost their own timeout of 300 s, and have the 120 s for each page action that the other tests have. `expected-failures.txt` adds only new scripts. `ClusterSimulationTest` is as at 6479b09e, with seeds 811 and 1117. |
+| The old test was wrong | `CompletionTest` asserted search-41. `plain_sink_credentials_remain_in_log.py` allowed no time for the erasure; it now allows 60 s, and still reads every file. |
+| The same faults after the new pool `CACHE` | `MaintainedResultsTest`, `ProcessFaults`, `FaultSimulation`. The former pools keep their order, so each seed picks the same one. Replication does not use `CACHE`. |
+| The set-up differs, and the checks are the same | `BenchIT`, `FaultProxy` and its users, `MockCluster`, `SearchMemoryTest`, `StatisticsEpochTest`, `SimulatedNode`, `SimulatedRuntime`, `IdentityAdmissionTest`, `HttpsServerTest`, `InferredIntegersTest`, `MappedSourceTest`, `FieldValuesTest` (whose rows no longer run at analysis version 1) |
+
+The other files only gained tests.
+
+### The parallel `bin/test`
+
+It does not pass if either part fails. It was run with stubs for Maven and `bin/reproduce`, with 8 and with 32 cores. Of the six combinations of
+Maven passing or failing, and the reproductions passing, failing or being killed, only that in which both pass gave exit code 0. The copy has no `target/`, so it cannot
+test stale jars. If Maven fails, the reproductions' output is not printed, and remains in `.tools/reproductions.log`.

@@ -23,9 +23,12 @@ from cluster import CONTROL, run_reproduction, send_checked, start_single_node
 QUERY = {"term": {"seller": 42}}
 
 
-def reprice_listings(url):
+def reprice_listings(url, allows_refusal=False):
     body = {"script": "ctx._source.price -= 5"}
-    return call_api(url, "POST", "/listings/_update_by_query", body, {"Idempotency-Key": "sale"})
+    headers = {"Idempotency-Key": "sale"}
+    status, response = call_api(url, "POST", "/listings/_update_by_query", body, headers)
+    if status != 200 and not (allows_refusal and is_refused_after_restore(status, response)):
+        raise RuntimeError(f"the reprice got {status} {response}")
 
 
 def delete_listings(url):
@@ -49,7 +52,7 @@ def main():
         send_checked(url, "DELETE", "/listings")
         print(run_checked("restore", directory, "--url", url))
         restored_documents = read_documents(url, "listings")
-        reprice_listings(url)
+        reprice_listings(url, allows_refusal=not CONTROL)
         status, response = delete_listings(url)
         if is_refused_after_restore(status, response):
             is_unchanged = read_documents(url, "listings") == restored_documents
