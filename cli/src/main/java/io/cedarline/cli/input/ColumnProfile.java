@@ -21,7 +21,7 @@ final class ColumnProfile {
   private static final Set<String> NULL_MARKERS = Set.of("null", "nan", "n/a", "#n/a", "na", "\\n");
 
   /** The one null marker that is also a common value, as for North America or Namibia. */
-  private static final String AMBIGUOUS_MARKER = "na";
+  static final String AMBIGUOUS_MARKER = "na";
 
   /** Superscripts, fractions and circled numbers, which NFKC would turn into digits. */
   private static final Pattern NUMERIC_SYMBOL = Pattern.compile("\\p{No}");
@@ -40,6 +40,14 @@ final class ColumnProfile {
 
   /** With two separators, the first separates thousands. */
   private static final Pattern GROUPED_NUMBER = Pattern.compile("[.,]\\d+[.,]");
+
+  private static final Pattern THREE_DECIMALS = Pattern.compile(".*[.,]\\d{3}");
+
+  /** From this ratio of ambiguous numbers to proofs, the proofs may be typing errors. */
+  private static final int RARE_PROOF_RATIO = 10;
+
+  /** Measurements without trailing zeros have nine numbers like 1.234 for each like 1.23. */
+  private static final int RARE_PROOF_RATIO_OF_MEASUREMENTS = 100;
 
   /** How MySQL writes a missing date. */
   private static final Pattern ZERO_DATE =
@@ -93,6 +101,8 @@ final class ColumnProfile {
   private boolean hasComma;
   private boolean hasCommaOutsideList;
   private boolean provesGrouping;
+  private boolean provesThreeDecimals;
+  private boolean hasAmbiguousTrailingZero;
   private boolean hasSignedQuantity;
   private boolean hasOnlyDigits = true;
   private @Nullable Example firstValue;
@@ -178,8 +188,11 @@ final class ColumnProfile {
       hasUnitWithDecimalComma |= DECIMAL_COMMA.matcher(text).find();
     }
     if (numbers.addValue(value)) {
+      boolean isAmbiguous = value.equals(numbers.getLastAmbiguous());
+      hasAmbiguousTrailingZero |= isAmbiguous && text.endsWith("0");
+      provesThreeDecimals |= !isAmbiguous && THREE_DECIMALS.matcher(text).matches();
       for (NumberStyle style : NumberStyle.values()) {
-        if (value.equals(numbers.getLastAmbiguous()) && style.hasGroupSeparator(text)) {
+        if (isAmbiguous && style.hasGroupSeparator(text)) {
           ambiguousGroupings.putIfAbsent(style, value);
         }
       }
@@ -357,11 +370,8 @@ final class ColumnProfile {
   ValueParser selectNumberSpelling(@Nullable NumberStyle fileStyle, boolean defaultsToPoint) {
     if (fileStyle == null || declaredNumberStyle != null) {
       Spelling spelling = findInferredNumberStyle(defaultsToPoint);
-      Example groupedValue =
-          spelling instanceof NumberStyle style ? ambiguousGroupings.get(style) : null;
-      if (groupedValue != null && numbers.hasRareProofs() && !provesGrouping) {
-        // One mistyped 12,5 must not turn each 1.234 into 1234.
-        throw numbers.createAmbiguityError(name, groupedValue);
+      if (spelling instanceof NumberStyle style && !provesGrouping) {
+        checkRareProofs(style, defaultsToPoint);
       }
       return spelling == null ? numbers.selectParser(name) : spelling;
     }
@@ -370,6 +380,23 @@ final class ColumnProfile {
       throw numbers.createContradiction(name, contradiction, fileStyle);
     }
     return fileStyle;
+  }
+
+  /** One mistyped 12,5 must turn neither each 1.234 into 1234, nor each 12,500 into 12.5. */
+  private void checkRareProofs(NumberStyle provenStyle, boolean defaultsToPoint) {
+    Example groupedValue = ambiguousGroupings.get(provenStyle);
+    if (groupedValue != null && numbers.hasRareProofs(RARE_PROOF_RATIO)) {
+      throw numbers.createAmbiguityError(name, groupedValue);
+    }
+    Example fraction = ambiguousGroupings.get(provenStyle.getOpposite());
+    boolean needsProof = !defaultsToPoint || provenStyle != NumberStyle.POINT;
+    if (fraction != null
+        && needsProof
+        && !provesThreeDecimals
+        && numbers.hasRareProofs(
+            hasAmbiguousTrailingZero ? RARE_PROOF_RATIO : RARE_PROOF_RATIO_OF_MEASUREMENTS)) {
+      throw numbers.createAmbiguityError(name, fraction);
+    }
   }
 
   /** Returns the spelling that the file's other values select for the ambiguous numbers, if any. */

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.CsvReader.Cells;
 import io.cedarline.common.json.Json;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +36,7 @@ final class CsvColumns {
   private final @Nullable NumberStyle fileStyle;
   private final boolean defaultsToPoint;
   private final String delimiter;
+  private final SpellingOption<String> declaredTypes;
   private final Map<Integer, Column> columns = new LinkedHashMap<>();
 
   /** The {@code profiles} are complete. */
@@ -54,6 +54,8 @@ final class CsvColumns {
     SpellingOption<NumberStyle> styles = options.parseNumberStyles();
     styles.checkColumns(header);
     options.parseDatePatterns().checkColumns(header);
+    declaredTypes = options.parseColumnTypes();
+    declaredTypes.checkColumns(header);
     // In a file with both separators, only a column's own values or option decide its numbers.
     NumberStyle style = styles.fileValue();
     fileStyle =
@@ -80,7 +82,10 @@ final class CsvColumns {
       String path = resolvePath(name, mappings);
       String type = mappings.findType(path);
       if (type == null) {
-        type = i == idColumn ? "keyword" : profile.inferType(warnings);
+        type = i == idColumn ? "keyword" : declaredTypes.findValue(name);
+      }
+      if (type == null) {
+        type = profile.inferType(warnings);
       }
       // A column without values has only markers such as n/a, which any typed column omits.
       fields.put(
@@ -103,8 +108,8 @@ final class CsvColumns {
   /** See {@link RowSource#findColumnTypes}. */
   ColumnTypes findColumnTypes(FieldMappings mappings) {
     Map<String, ColumnTypes.Field> fields = new LinkedHashMap<>();
-    Set<String> emptyColumns = new HashSet<>();
-    Set<String> formerlyEmptyColumns = new HashSet<>();
+    Map<String, ColumnTypes.Field> usedFields = new LinkedHashMap<>();
+    Map<String, ColumnTypes.Field> formerlyUsedFields = new LinkedHashMap<>();
     findFields(mappings, _ -> {})
         .forEach(
             (i, field) -> {
@@ -112,19 +117,20 @@ final class CsvColumns {
               // Stored digests hash the mapped type, and not the type whose conversion it shares.
               String type =
                   Objects.requireNonNullElse(mappings.findType(field.name()), field.type());
-              fields.put(
-                  name,
-                  new ColumnTypes.Field(field.name(), type, field.geoPoint(), field.format()));
-              if (profiles.get(i).isEmptyAs(field.type())) {
-                emptyColumns.add(name);
+              ColumnTypes.Field mappedField =
+                  new ColumnTypes.Field(field.name(), type, field.geoPoint(), field.format());
+              fields.put(name, mappedField);
+              if (!profiles.get(i).isEmptyAs(field.type())) {
+                usedFields.put(name, mappedField);
               }
-              if (profiles
+              if (!profiles
                   .get(i)
                   .isEmptyAs(FORMER_TEXT_TYPES.contains(type) ? type : Column.NULL_TYPE)) {
-                formerlyEmptyColumns.add(name);
+                formerlyUsedFields.put(name, mappedField);
               }
             });
-    return new ColumnTypes(fields, emptyColumns, formerlyEmptyColumns);
+    // Release 0.3.0 covered the empty columns too.
+    return new ColumnTypes(usedFields, List.of(fields, formerlyUsedFields));
   }
 
   /** See {@link RowSource#resolveFields}. */
@@ -240,6 +246,7 @@ final class CsvColumns {
             .toList();
     fields.forEach(
         (i, field) -> {
+          String name = header.values().get(i);
           Spelling spelling = null;
           if (fileStyle == NumberStyle.COMMA
               && groupedColumns.size() > 1
@@ -251,10 +258,24 @@ final class CsvColumns {
             spelling = profiles.get(i).getDates().findInferredSpelling();
           }
           if (spelling != null) {
-            arguments.add(spelling.describeOption(header.values().get(i)));
+            arguments.add(spelling.describeOption(name));
+          }
+          if (i != idColumn
+              && declaredTypes.findValue(name) == null
+              && staysUnmapped(field, mappings)) {
+            // A corrected value with a fraction would have made the whole column a double.
+            String type = field.type().equals("long") ? "double" : field.type();
+            arguments.add(SpellingOption.formatArgument(declaredTypes.name(), name, type));
           }
         });
     return arguments;
+  }
+
+  /** Returns whether {@code field} has an inferred type that the index does not store. */
+  private static boolean staysUnmapped(ColumnTypes.Field field, FieldMappings mappings) {
+    return mappings.findType(field.name()) == null
+        && !field.type().equals(Column.NULL_TYPE)
+        && mappings.findDynamicRule(field.name()).equals("false");
   }
 
   /** Returns why the values do not show whether {@code inferredType} is correct, if they do not. */

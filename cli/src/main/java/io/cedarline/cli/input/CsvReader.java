@@ -5,8 +5,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.text.Normalizer;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -20,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a CSV file that are not empty, with their lines. One thread owns it. */
 final class CsvReader implements Closeable {
-  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
-
   /** The first line with which a file tells Excel its delimiter. */
   private static final Pattern DELIMITER_LINE = Pattern.compile("(?i)\"?sep=(.)\"?");
 
@@ -49,14 +44,17 @@ final class CsvReader implements Closeable {
         firstLine = reader.readLine();
       } while (firstLine != null && firstLine.isBlank());
     }
-    Matcher declaration = DELIMITER_LINE.matcher(Objects.requireNonNullElse(firstLine, ""));
+    String header = Objects.requireNonNullElse(firstLine, "");
+    Matcher declaration = DELIMITER_LINE.matcher(header);
     boolean isDeclared = declaration.matches();
-    delimiter =
-        Objects.requireNonNullElse(
-            options.delimiter,
-            isDeclared
-                ? declaration.group(1).charAt(0)
-                : selectDelimiter(Objects.requireNonNullElse(firstLine, "")));
+    if (options.delimiter != null) {
+      delimiter = options.delimiter;
+    } else {
+      delimiter =
+          isDeclared
+              ? declaration.group(1).charAt(0)
+              : CsvDelimiters.selectDelimiter(header, options);
+    }
     format =
         CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get();
     parser = format.parse(options.openReader());
@@ -66,14 +64,6 @@ final class CsvReader implements Closeable {
       readCells();
       headerCellCount = 0;
     }
-  }
-
-  static char selectDelimiter(String header) {
-    String unquoted = QUOTED_TEXT.matcher(header).replaceAll("");
-    return Collections.max(
-        DELIMITERS,
-        Comparator.comparingLong(
-            candidate -> unquoted.chars().filter(c -> c == candidate).count()));
   }
 
   char getDelimiter() {
@@ -143,7 +133,8 @@ final class CsvReader implements Closeable {
    */
   private boolean mayEncloseRows(CSVRecord record, String cell) {
     if (delimiter == '\t') {
-      return cell.lines().count() > 1 && countDelimiters(cell) >= headerCellCount - 1;
+      return cell.lines().count() > 1
+          && CsvDelimiters.countDelimiters(cell, delimiter) >= headerCellCount - 1;
     }
     List<String> lines =
         String.join(String.valueOf(delimiter), record)
@@ -151,11 +142,9 @@ final class CsvReader implements Closeable {
             .filter(text -> !text.isBlank())
             .toList();
     return lines.size() > (delimiter == ',' ? 2 : 1)
-        && lines.stream().allMatch(text -> countDelimiters(text) == headerCellCount - 1);
-  }
-
-  private long countDelimiters(String text) {
-    return text.chars().filter(c -> c == delimiter).count();
+        && lines.stream()
+            .allMatch(
+                text -> CsvDelimiters.countDelimiters(text, delimiter) == headerCellCount - 1);
   }
 
   private void checkMergedRows() {

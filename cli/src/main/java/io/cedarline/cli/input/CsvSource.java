@@ -26,17 +26,18 @@ final class CsvSource implements RowSource {
           + " pass --delimiter";
   private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand )?totals?|sum):?");
 
-  /** How a spreadsheet saves a long number, without its last digits. */
-  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
-
   private final InputOptions options;
   private final Cells header;
   private final int idColumn;
-  private final List<ColumnProfile> profiles;
   private final CsvColumns columns;
   private final CSVFormat format;
   private final SortedMap<String, Integer> columnIndices = new TreeMap<>();
+  private List<ColumnProfile> profiles = List.of();
+  private PlaceholderIds placeholderIds = new PlaceholderIds();
   private Cells lastRecord;
+
+  /** The fewest cells that a row has, but at least the header's. A longer row is shifted. */
+  private int maxCellCount = Integer.MAX_VALUE;
 
   /** Scans the file. */
   CsvSource(InputOptions options, Runnable rowListener) throws IOException {
@@ -53,7 +54,7 @@ final class CsvSource implements RowSource {
         columnIndices.putIfAbsent(header.values().get(i), i);
       }
       idColumn = findIdColumn(header, options.idField);
-      profiles = header.values().stream().map(name -> new ColumnProfile(name, options)).toList();
+      resetProfiles();
       scanRecords(reader, rowListener);
     }
     checkColumnNames();
@@ -79,19 +80,33 @@ final class CsvSource implements RowSource {
                             HEADER_ADVICE)));
   }
 
+  private void resetProfiles() {
+    profiles = header.values().stream().map(name -> new ColumnProfile(name, options)).toList();
+    placeholderIds = new PlaceholderIds();
+  }
+
   private void scanRecords(CsvReader reader, Runnable rowListener) throws IOException {
     long fitCount = 0;
     long misfitCount = 0;
+    Cells firstFit = null;
     Cells firstMisfit = null;
     BackslashEscapes escapes = new BackslashEscapes();
     for (Cells cells = reader.readCells(); cells != null; cells = reader.readCells()) {
       lastRecord = cells;
       escapes.addRecord(cells);
       if (fitsHeader(cells)) {
-        fitCount++;
-        for (int i = 0; i < Math.min(profiles.size(), cells.values().size()); i++) {
-          profiles.get(i).addValue(cells.line(), cells.values().get(i));
+        int cellCount = Math.max(cells.values().size(), header.values().size());
+        if (cellCount < maxCellCount) {
+          // The earlier rows are longer, so their last delimiter is not part of the file's format.
+          maxCellCount = cellCount;
+          misfitCount += fitCount;
+          fitCount = 0;
+          firstMisfit = firstMisfit == null ? firstFit : firstMisfit;
+          firstFit = cells;
+          resetProfiles();
         }
+        fitCount++;
+        addValues(cells);
       } else if (misfitCount++ == 0) {
         firstMisfit = cells;
       }
@@ -113,9 +128,19 @@ final class CsvSource implements RowSource {
     }
   }
 
-  /** The longer of the two may end in empty cells. */
+  private void addValues(Cells cells) {
+    for (int i = 0; i < Math.min(profiles.size(), cells.values().size()); i++) {
+      profiles.get(i).addValue(cells.line(), cells.values().get(i));
+      if (i == idColumn) {
+        placeholderIds.addId(cells.values().get(i));
+      }
+    }
+  }
+
+  /** The header may end in surplus empty cells. A row may, if every row does. */
   private boolean fitsHeader(Cells cells) {
-    return cells.values().stream().skip(header.values().size()).allMatch(String::isEmpty)
+    return cells.values().size() <= maxCellCount
+        && cells.values().stream().skip(header.values().size()).allMatch(String::isEmpty)
         && header.values().stream().skip(cells.values().size()).allMatch(String::isEmpty);
   }
 
@@ -177,7 +202,9 @@ final class CsvSource implements RowSource {
     String names = new CsvRecordText(format, columnIndices, header).formatRecord();
     char delimiter = format.getDelimiterString().charAt(0);
     return "\n".repeat(options.skippedLineCount)
-        + (CsvReader.selectDelimiter(names) == delimiter ? "" : "sep=" + delimiter + "\n")
+        + (CsvDelimiters.listCandidates(names).equals(List.of(delimiter))
+            ? ""
+            : "sep=" + delimiter + "\n")
         + names;
   }
 
@@ -225,11 +252,9 @@ final class CsvSource implements RowSource {
       return new Row.Rejected(
           cells.line(), "the id column [" + header.values().get(idColumn) + "] is empty");
     }
-    if (id != null && (ColumnProfile.isNullMarker(id) || ROUNDED_NUMBER.matcher(id).matches())) {
-      return new Row.Rejected(
-          cells.line(),
-          "the id column [%s] has %s, a missing or rounded value under which rows would overwrite each other; save the ids as text"
-              .formatted(header.values().get(idColumn), Messages.quoteValue(id)));
+    if (id != null && (PlaceholderIds.isPlaceholder(id) || placeholderIds.isRepeated(id))) {
+      return PlaceholderIds.createRejection(
+          cells.line(), "column [" + header.values().get(idColumn) + "]", id);
     }
     try {
       return Row.Write.ofDocument(cells.line(), id, columns.convertCells(values).toString());

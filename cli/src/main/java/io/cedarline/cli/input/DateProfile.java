@@ -3,6 +3,7 @@ package io.cedarline.cli.input;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.input.SpellingTally.Example;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  * after the scan.
  */
 final class DateProfile {
+  private static final Pattern DOTTED_DATE = Pattern.compile("\\d\\d?\\.\\d\\d?\\.\\d{4}");
+  private static final DateStyle DOTTED_DAY_FIRST = new DateStyle("d.M.yyyy");
+  private static final DateStyle DOTTED_MONTH_FIRST = new DateStyle("M.d.yyyy");
+
+  private final SpellingTally dottedDates =
+      new SpellingTally(List.of(DOTTED_DAY_FIRST, DOTTED_MONTH_FIRST));
   private final String columnName;
   private final @Nullable DateStyle customStyle;
   private final SpellingTally tally;
@@ -47,6 +54,9 @@ final class DateProfile {
   }
 
   void addValue(Example value) {
+    if (!hasColumnPattern && DOTTED_DATE.matcher(value.text()).lookingAt()) {
+      dottedDates.addValue(value);
+    }
     if (!tally.addValue(value) || customStyle == null) {
       return;
     }
@@ -74,9 +84,22 @@ final class DateProfile {
     return matchesCustomStyle ? null : tally.resolveAmbiguity();
   }
 
+  /** Dotted dates are read day first, so this throws if more than typing errors disprove that. */
+  private void checkDottedDates() {
+    Example ambiguousDate = dottedDates.getFirstAmbiguous();
+    long dayFirstCount = dottedDates.countProofs(DOTTED_DAY_FIRST);
+    long monthFirstCount = dottedDates.countProofs(DOTTED_MONTH_FIRST);
+    if (ambiguousDate != null
+        && monthFirstCount > 0
+        && !ColumnProfile.isPrevailing(dayFirstCount, dayFirstCount + monthFirstCount)) {
+      throw dottedDates.createAmbiguityError(columnName, ambiguousDate);
+    }
+  }
+
   /** Throws if a date is ambiguous, or disproves the pattern for the whole file. */
   ValueParser selectParser() {
     if (customStyle == null || !matchesCustomStyle) {
+      checkDottedDates();
       return ValueParser.combine(List.of(tally.selectParser(columnName), DateStyle.ISO));
     }
     if (firstAmbiguousYear != null) {

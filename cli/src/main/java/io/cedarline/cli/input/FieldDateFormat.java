@@ -72,6 +72,11 @@ final class FieldDateFormat {
         && (readsSeconds() ? COMPACT_DATE.matcher(text).matches() : parseEpochMillis(text) == null);
   }
 
+  /** Returns whether some format {@linkplain #misreadsJsonValue misreads} {@code text}. */
+  static boolean mayMisreadJsonValue(String text) {
+    return COMPACT_DATE.matcher(text).matches() || SHORT_NUMBER.matcher(text).matches();
+  }
+
   /**
    * Programs write epoch milliseconds of any size into JSON, so this is true only for the numbers
    * that usually mean something else. A midnight in 1970 is not among them.

@@ -3,19 +3,23 @@ package io.cedarline.cli.input;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.json.Json;
+import io.cedarline.search.date.DateFormat;
 import io.cedarline.search.mapping.DynamicTemplate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The fields that an index maps, by their dotted paths, and its rules for others. Immutable. */
+/** The fields that an index maps, by their dotted paths, and its rules for others. Thread-safe. */
 public final class FieldMappings {
   private final Map<String, JsonNode> fields = new LinkedHashMap<>();
   private final List<DynamicTemplate> templates = new ArrayList<>();
+  private final Map<String, DateFormat> dateFormatsByPattern = new ConcurrentHashMap<>();
   private final JsonNode mappings;
 
   public FieldMappings(JsonNode mappings) {
@@ -70,6 +74,16 @@ public final class FieldMappings {
   @Nullable String findDateFormat(String path) {
     JsonNode field = fields.get(path);
     return field == null ? null : field.path("format").textValue();
+  }
+
+  /** Returns epoch milliseconds by the format of field {@code path}, or else by the default one. */
+  public OptionalLong tryParseDate(String path, String text) {
+    String pattern = findDateFormat(path);
+    OptionalLong millis =
+        pattern == null
+            ? OptionalLong.empty()
+            : dateFormatsByPattern.computeIfAbsent(pattern, DateFormat::of).tryParse(text);
+    return millis.isPresent() ? millis : DateFormat.DEFAULT.tryParse(text);
   }
 
   /** Returns the geo point of which {@code path} is a coordinate, as in {@code location.lat}. */

@@ -25,6 +25,10 @@ import picocli.CommandLine.Parameters;
 
 /** The input file and the options that say how to read it, as a picocli mixin. */
 public final class InputOptions {
+  static final String COLUMN_TYPE_OPTION = "--column-type";
+
+  private static final List<String> COLUMN_TYPES =
+      List.of("text", "long", "double", "date", "boolean");
   private static final String GZIP_SUFFIX = ".gz";
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -93,6 +97,14 @@ public final class InputOptions {
               + " Repeatable. Default: the one that a column's values prove.")
   private List<String> dateFormats = new ArrayList<>();
 
+  @Option(
+      names = COLUMN_TYPE_OPTION,
+      paramLabel = "[COLUMN=]TYPE",
+      description =
+          "For CSV: text, long, double, date or boolean, for one unmapped column or for all."
+              + " Repeatable. Default: the type that a column's values have.")
+  private List<String> columnTypes = new ArrayList<>();
+
   private @Nullable Path realPath;
   private @Nullable String formerAlias;
 
@@ -131,6 +143,18 @@ public final class InputOptions {
     return SpellingOption.parseArguments(DateStyle.OPTION, dateFormats, pattern -> pattern);
   }
 
+  SpellingOption<String> parseColumnTypes() {
+    return SpellingOption.parseArguments(COLUMN_TYPE_OPTION, columnTypes, InputOptions::parseType);
+  }
+
+  private static String parseType(String name) {
+    if (!COLUMN_TYPES.contains(name)) {
+      throw new IllegalArgumentException(
+          "%s (%s) must be one of %s".formatted(COLUMN_TYPE_OPTION, name, COLUMN_TYPES));
+    }
+    return name;
+  }
+
   /**
    * Returns whether {@code description}, from {@link #describeOptions}, differs from these options
    * at most in how values are converted, so that both read the same records.
@@ -150,7 +174,10 @@ public final class InputOptions {
         + parseNumberStyles().describeValues()
         + ", "
         + parseDatePatterns().describeValues()
-        + "]";
+        + "]"
+        + (columnTypes.isEmpty()
+            ? ""
+            : " with the column types " + parseColumnTypes().describeValues());
   }
 
   /** Reads the whole file once, and calls {@code rowListener} for every row. */
@@ -159,9 +186,13 @@ public final class InputOptions {
       throw new IllegalArgumentException(
           "--skip-lines (" + skippedLineCount + ") must be at least 0");
     }
-    if (!isCsv() && (delimiter != null || !decimalSeparators.isEmpty() || !dateFormats.isEmpty())) {
+    if (!isCsv()
+        && (delimiter != null
+            || !decimalSeparators.isEmpty()
+            || !dateFormats.isEmpty()
+            || !columnTypes.isEmpty())) {
       throw new IllegalArgumentException(
-          "--delimiter, --decimal-separator and --date-format apply to CSV only");
+          "--delimiter, --decimal-separator, --date-format and --column-type apply to CSV only");
     }
     try {
       return isCsv() ? new CsvSource(this, rowListener) : new NdjsonSource(this, rowListener);

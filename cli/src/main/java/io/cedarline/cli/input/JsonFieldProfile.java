@@ -17,6 +17,9 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,10 +30,18 @@ final class JsonFieldProfile {
   /** Strings give only warnings and proposals, so a sample is enough. */
   private static final int SAMPLED_STRING_COUNT = 200;
 
+  private static final int SAMPLED_NUMBERS_PER_LENGTH = 10;
+
   private final String path;
   private final Map<JsonKind, Long> counts = new EnumMap<>(JsonKind.class);
   private final Map<JsonKind, String> examples = new EnumMap<>(JsonKind.class);
   private final ColumnProfile strings;
+
+  /**
+   * The first numbers that a date format may misread, by their count of digits before the point.
+   */
+  private final Map<Integer, Set<String>> dateNumbers = new TreeMap<>();
+
   private int stringCount;
   private long slashedDateCount;
   private boolean hasQuotedTrailingZero;
@@ -47,10 +58,33 @@ final class JsonFieldProfile {
     }
     slashedDateCount += kind == DATE && value.asText().charAt("yyyy".length()) == '/' ? 1 : 0;
     hasQuotedTrailingZero |= kind == QUOTED_DECIMAL && value.asText().endsWith("0");
+    if (Column.isNumeric(kind.getType())) {
+      sampleDateNumber(value.asText());
+    }
     if (value.isTextual() && stringCount < SAMPLED_STRING_COUNT) {
       stringCount++;
       strings.addValue(line, value.asText());
     }
+  }
+
+  private void sampleDateNumber(String number) {
+    int digitCount = number.contains(".") ? number.indexOf('.') : number.length();
+    if (dateNumbers.getOrDefault(digitCount, Set.of()).size() < SAMPLED_NUMBERS_PER_LENGTH
+        && FieldDateFormat.mayMisreadJsonValue(number)) {
+      dateNumbers.computeIfAbsent(digitCount, _ -> new TreeSet<>()).add(number);
+    }
+  }
+
+  /** Returns the sampled numbers whose rows are rejected in a date field with {@code format}. */
+  List<String> listMisreadNumbers(FieldDateFormat format) {
+    return dateNumbers.values().stream()
+        .flatMap(Set::stream)
+        .filter(format::misreadsJsonValue)
+        .toList();
+  }
+
+  boolean hasOnlyZeroDates() {
+    return counts.keySet().equals(Set.of(ZERO_DATE));
   }
 
   private String describeValue(JsonNode value) {

@@ -6,8 +6,8 @@ import io.cedarline.common.json.Json;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,26 +149,49 @@ final class JsonProfile {
     Map<String, FieldDateFormat> formats = new LinkedHashMap<>();
     for (String path : fields.keySet()) {
       if ("date".equals(resolveType(path, mappings))) {
-        String pattern =
-            mappings.findType(path) == null
-                ? mappings.predictDefinition(path, "long").path("format").textValue()
-                : mappings.findDateFormat(path);
-        formats.put(path, new FieldDateFormat(pattern));
+        formats.put(path, resolveDateFormat(path, mappings));
       }
     }
     return formats;
   }
 
-  /** Returns the fields whose type rejects or changes one of their values. */
-  ColumnTypes findColumnTypes(FieldMappings mappings) {
+  private static FieldDateFormat resolveDateFormat(String path, FieldMappings mappings) {
+    if (mappings.findType(path) != null) {
+      return new FieldDateFormat(mappings.findDateFormat(path));
+    }
+    return new FieldDateFormat(
+        Stream.of("long", "string")
+            .map(detectedType -> mappings.predictDefinition(path, detectedType).path("format"))
+            .filter(JsonNode::isTextual)
+            .map(JsonNode::asText)
+            .findFirst()
+            .orElse(null));
+  }
+
+  /**
+   * Returns the fields whose type rejects or changes one of their values.
+   *
+   * @param hasOwnIds if so, the numbers that a date format rejects count too, because a resumed
+   *     load that accepted their rows would write them after the later rows of their ids
+   */
+  ColumnTypes findColumnTypes(FieldMappings mappings, boolean hasOwnIds) {
     Map<String, ColumnTypes.Field> types = new LinkedHashMap<>();
+    Map<String, ColumnTypes.Field> formerTypes = new LinkedHashMap<>();
     fields.forEach(
         (path, field) -> {
           String type = resolveType(path, mappings);
           if (type != null && field.isAffectedBy(type)) {
-            types.put(path, new ColumnTypes.Field(path, type, null, null));
+            formerTypes.put(path, new ColumnTypes.Field(path, type, null, null));
+            String usedType = field.hasOnlyZeroDates() ? Column.NULL_TYPE : type;
+            types.put(path, new ColumnTypes.Field(path, usedType, null, null));
+          }
+          if (hasOwnIds && "date".equals(type)) {
+            List<String> numbers = field.listMisreadNumbers(resolveDateFormat(path, mappings));
+            if (!numbers.isEmpty()) {
+              types.put(path, new ColumnTypes.Field(path, "date", null, numbers.toString()));
+            }
           }
         });
-    return new ColumnTypes(types, Set.of(), Set.of());
+    return new ColumnTypes(types, List.of(formerTypes));
   }
 }

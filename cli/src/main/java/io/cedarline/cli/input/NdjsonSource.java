@@ -32,6 +32,8 @@ final class NdjsonSource implements RowSource {
 
   private final InputOptions options;
   private final JsonProfile profile;
+  private final PlaceholderIds placeholderIds = new PlaceholderIds();
+  private boolean isScanned;
   private boolean needsIds;
   private boolean hasOwnIds;
   private boolean hasKeysWithoutIds;
@@ -52,6 +54,7 @@ final class NdjsonSource implements RowSource {
           profile.addDocument(document, line);
           return false;
         });
+    isScanned = true;
   }
 
   @Override
@@ -63,7 +66,7 @@ final class NdjsonSource implements RowSource {
 
   @Override
   public ColumnTypes findColumnTypes(FieldMappings mappings) {
-    return profile.findColumnTypes(mappings);
+    return profile.findColumnTypes(mappings, hasOwnIds());
   }
 
   @Override
@@ -255,6 +258,12 @@ final class NdjsonSource implements RowSource {
         return new Row.Rejected(
             line.number(),
             "the id field [" + idField + "] is missing, empty, or neither text nor a number");
+      }
+      if (!isScanned) {
+        placeholderIds.addId(id.asText());
+      } else if (placeholderIds.isRepeated(id.asText())) {
+        return PlaceholderIds.createRejection(
+            line.number(), "field [" + idField + "]", id.asText());
       }
       write.metadata().put(Row.ID, id.asText());
       if (idField.equals(Row.ID)) {

@@ -39,6 +39,10 @@ record SpellingOption<T>(String name, @Nullable T fileValue, SortedMap<String, T
     return name + " '" + (columnName + "=" + value).replace("'", "'\\''") + "'";
   }
 
+  @Nullable T findValue(String columnName) {
+    return columnValues.containsKey(columnName) ? columnValues.get(columnName) : fileValue;
+  }
+
   /** Throws if an argument names a column that {@code header} lacks. */
   void checkColumns(CsvReader.Cells header) {
     for (String columnName : columnValues.keySet()) {

@@ -13,15 +13,13 @@ final class SpellingTally {
   /** A value, and the line that it is on. */
   record Example(long line, String text) {}
 
-  private static final int AMBIGUOUS_VALUES_PER_PROOF = 10;
-
   private final List<? extends Spelling> spellings;
 
   /** For each spelling, the first value that no other accepts. */
   private final Map<Spelling, Example> proofs = new LinkedHashMap<>();
 
+  private final Map<Spelling, Long> proofCounts = new LinkedHashMap<>();
   private long acceptedCount;
-  private long proofCount;
   private long ambiguousCount;
   private @Nullable Example firstMisfit;
   private @Nullable Example firstAmbiguous;
@@ -40,8 +38,9 @@ final class SpellingTally {
     }
     acceptedCount++;
     if (readings.size() == 1) {
-      proofs.putIfAbsent(readings.keySet().iterator().next(), value);
-      proofCount++;
+      Spelling spelling = readings.keySet().iterator().next();
+      proofs.putIfAbsent(spelling, value);
+      proofCounts.merge(spelling, 1L, Long::sum);
     } else if (readings.values().stream().distinct().count() > 1) {
       firstAmbiguous = Objects.requireNonNullElse(firstAmbiguous, value);
       lastAmbiguous = value;
@@ -96,9 +95,13 @@ final class SpellingTally {
     return proofs.size() == 1 ? proofs.keySet().iterator().next() : null;
   }
 
-  /** Returns whether so few values prove a spelling that they may be typing errors. */
-  boolean hasRareProofs() {
-    return proofCount * AMBIGUOUS_VALUES_PER_PROOF <= ambiguousCount;
+  long countProofs(Spelling spelling) {
+    return proofCounts.getOrDefault(spelling, 0L);
+  }
+
+  /** Returns whether each proof stands against {@code minRatio} ambiguous values or more. */
+  boolean hasRareProofs(int minRatio) {
+    return proofs.keySet().stream().mapToLong(this::countProofs).sum() * minRatio <= ambiguousCount;
   }
 
   boolean hasProvenSpelling() {

@@ -22,6 +22,9 @@ final class BulkSender {
       int writtenCount, int unchangedCount, int uncertainCount, List<Rejection> rejections) {}
 
   private static final String VERSION_CONFLICT = "version_conflict_engine_exception";
+  private static final String NEW_KEY_ADVICE =
+      ". The server keeps this outcome under the row's [idempotency_key], so give the corrected row"
+          + " a new key";
   private static final int CONTENT_TOO_LONG = 413;
   private static final Set<Integer> ROW_ERROR_STATUSES = Set.of(400, CONTENT_TOO_LONG, 422);
 
@@ -75,7 +78,12 @@ final class BulkSender {
                 || lacksAlias(item, batch, failure)
                 || (item.namesOtherIndex(description)
                     && hasErrorType(failure, "index_not_found_exception")) ->
-            rejections.add(item.toRejection(failure.error().reason()));
+            rejections.add(
+                item.toRejection(
+                    failure.error().reason()
+                        + (item.hasOwnKey() && failure.error().status() == 400
+                            ? NEW_KEY_ADVICE
+                            : "")));
         case WriteResult.Failure failure -> {
           if (hasErrorType(failure, "index_not_found_exception")) {
             checkIndex();

@@ -128,11 +128,16 @@ record Checkpoint(
         endRow, endRow, 0, 0, counts.add(batchCounts), newRejectedBytes, null, state);
   }
 
+  /**
+   * A record that counts every row as not loaded makes its file new again. Skipped rows may be
+   * saved, so with any of them the count stays below that of the rows.
+   */
   Checkpoint markComplete() {
-    return withState(
-        state.withRecord(
-            getRecord().markComplete(counts.rejectedCount() + counts.skippedCount()),
-            state.kind()));
+    long unloadedCount =
+        counts.skippedCount() == 0
+            ? counts.rejectedCount()
+            : Math.min(counts.rejectedCount() + counts.skippedCount(), firstRow - 1);
+    return withState(state.withRecord(getRecord().markComplete(unloadedCount), state.kind()));
   }
 
   /** Returns a UUIDv7, which the server refuses once it may have forgotten the key's outcome. */

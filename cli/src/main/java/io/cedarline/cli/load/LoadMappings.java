@@ -53,14 +53,13 @@ final class LoadMappings {
 
   /** Runs with equal digests make the same bytes of each row. */
   String getDigest() {
-    return computeDigest(types.selectUsedFields());
+    return computeDigest(types.fields());
   }
 
-  /** Also accepts a digest of release 0.3.0, which covers the empty columns too, or of 0.4.0. */
+  /** Also accepts a digest of release 0.3.0 or 0.4.0. */
   boolean matchesDigest(String digest) {
     return digest.equals(getDigest())
-        || digest.equals(computeDigest(types.fields()))
-        || digest.equals(computeDigest(types.selectFormerlyUsedFields()));
+        || types.formerFields().stream().anyMatch(fields -> digest.equals(computeDigest(fields)));
   }
 
   /** Returns the digest of the {@code columnTypes} in a checkpoint of release 0.3.0. */
@@ -110,8 +109,8 @@ final class LoadMappings {
   /** Throws if the index, the alias or the type of a column has changed. It follows each batch. */
   void checkIndex() throws IOException {
     Map<String, ColumnTypes.Field> current =
-        source.findColumnTypes(index.fetchMappings(description)).selectUsedFields();
-    Map<String, ColumnTypes.Field> expected = types.selectUsedFields();
+        source.findColumnTypes(index.fetchMappings(description)).fields();
+    Map<String, ColumnTypes.Field> expected = types.fields();
     Set<String> changedNames = new TreeSet<>(expected.keySet());
     changedNames.addAll(current.keySet());
     changedNames.removeIf(name -> Objects.equals(expected.get(name), current.get(name)));

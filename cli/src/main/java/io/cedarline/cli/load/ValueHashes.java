@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cli.input.FieldMappings;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.MurmurHash3;
 
 /**
@@ -19,6 +20,9 @@ import org.apache.commons.codec.digest.MurmurHash3;
  */
 final class ValueHashes {
   private static final Set<String> TEXT_TYPES = Set.of("text", "keyword");
+
+  /** The digits of a time after its milliseconds, without trailing zeros. */
+  private static final Pattern SUBMILLISECONDS = Pattern.compile(":\\d\\d[.,]\\d{3}(\\d*[1-9])");
 
   private final FieldMappings mappings;
   private long firstHalf;
@@ -58,8 +62,9 @@ final class ValueHashes {
     } else if (!value.isNull() && !value.asText().isEmpty()) {
       String type = Objects.requireNonNullElse(mappings.findType(path), "");
       hasRetypedValue |= TEXT_TYPES.contains(type) && !value.isTextual();
-      long[] hash =
-          MurmurHash3.hash128x64((location + "\0" + normalizeScalar(type, value)).getBytes(UTF_8));
+      String text =
+          type.equals("date") ? normalizeTime(path, value.asText()) : normalizeScalar(type, value);
+      long[] hash = MurmurHash3.hash128x64((location + "\0" + text).getBytes(UTF_8));
       firstHalf += hash[0];
       secondHalf += hash[1];
     }
@@ -69,20 +74,16 @@ final class ValueHashes {
     if (FieldMappings.isNumericType(type) || (value.isNumber() && !TEXT_TYPES.contains(type))) {
       return DocumentHashes.normalizeNumber(value);
     }
-    return switch (type) {
-      case "boolean" -> value.asText().toLowerCase(Locale.ROOT);
-      case "date" -> normalizeTime(value.asText());
-      default -> value.asText();
-    };
+    return type.equals("boolean") ? value.asText().toLowerCase(Locale.ROOT) : value.asText();
   }
 
-  /** A time without an offset is in UTC, and a day is its first instant. */
-  private static String normalizeTime(String text) {
-    String suffix = text.indexOf('T') < 0 ? "T00:00Z" : text.matches(".*T[:.\\d]+") ? "Z" : "";
-    try {
-      return OffsetDateTime.parse(text + suffix).toInstant().toString();
-    } catch (DateTimeParseException _) {
+  /** Times that differ by less than the field's precision of a millisecond stay distinct. */
+  private String normalizeTime(String path, String text) {
+    OptionalLong millis = mappings.tryParseDate(path, text);
+    if (millis.isEmpty()) {
       return text;
     }
+    Matcher fraction = SUBMILLISECONDS.matcher(text);
+    return millis.getAsLong() + "ms" + (fraction.find() ? fraction.group(1) : "");
   }
 }

@@ -187,4 +187,48 @@ a~4471e2~4472               | {'a':'4471e2'}
     assertThat(readContent("a~2024-01-31 10:00 SGT", "--date-format=yyyy-MM-dd HH:mm z"))
         .containsExactly("index {} {'a':'2024-01-31T10:00:00+08:00'}");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"12,500 | 10 | 12,50", "12.500 | 10 | 45.00", "12,499 | 100 | 12,49"})
+  void aRareFractionDoesNotDivideItsColumn(String value, int rowCount, String mistypedValue) {
+    String content = "a;b~" + (value + ";x~").repeat(rowCount) + mistypedValue + ";x";
+    assertThatThrownBy(() -> readContent(content))
+        .hasMessageContainingAll("ambiguous", value, "'a=point'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"; | 1,250 | 0,750", "; | 1,250 | 1.000,5", ", | 1.250 | 12.5"})
+  void aColumnWithThreeDecimalsNeedsNoOption(String delimiter, String value, String proof)
+      throws IOException {
+    String content = "a|b~" + (value + "|x~").repeat(100) + proof + "|x";
+    assertThat(readContent(content.replace("|", delimiter)))
+        .startsWith("index {} {'a':1.25,'b':'x'}");
+  }
+
+  @Test
+  void dottedDatesAreDayFirstUnlessTheColumnDisprovesThat() throws IOException {
+    mapField("date");
+    String content = "a~01.02.2024~01.25.2024";
+    assertThatThrownBy(() -> readContent(content))
+        .hasMessageContainingAll("line 2", "'a=d.M.yyyy'", "'a=M.d.yyyy'");
+    assertThat(readContent(content, "--date-format=a=M.d.yyyy"))
+        .containsExactly("index {} {'a':'2024-01-02'}", "index {} {'a':'2024-01-25'}");
+    assertThat(readContent("a~01.02.2024")).containsExactly("index {} {'a':'2024-02-01'}");
+    assertThat(readContent(content + "~25.01.2024~26.01.2024"))
+        .startsWith("index {} {'a':'2024-02-01'}");
+  }
+
+  @Test
+  void theOptionsForASubsetNameTheTypeOfEachColumnThatStaysUnmapped() throws IOException {
+    mappings = "{'dynamic':false,'properties':{'a':{'type':'long'}}}";
+    RowSource source = scanFile(writeContent("a,b,c,d~1,beta,5,~2,v2,6,~x,1.10,NA,"));
+    assertThat(source.describeSubsetOptions(new FieldMappings(parseJson(mappings))))
+        .isEqualTo("the same options plus --column-type 'b=text' --column-type 'c=double'");
+    assertThat(readContent("a,b,c,d~3,1.10,NA,", "--column-type=b=text", "--column-type=c=double"))
+        .containsExactly("index {} {'a':3,'b':'1.10'}");
+  }
 }

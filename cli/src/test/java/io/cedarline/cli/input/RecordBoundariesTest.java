@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,5 +51,52 @@ title,sku,price~lamp, red,A,5~b,B,1~c,C,1 | [red, A]
     List<List<String>> ids = new ArrayList<>();
     scanFile(writeContent(content), "--id-field=sku").readIds((rowIds, _) -> ids.add(rowIds));
     assertThat(ids.getFirst()).hasToString(expectedIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"B,lamp, red,~A,5,2~C,6,~", "B,lamp, red,,~A,5,2,~C,6,,~"})
+  void aRowWithMoreCellsThanTheOthersIsRejectedAndDecidesNoType(String rows) throws IOException {
+    assertThat(readContent("sku,price,discount~" + rows))
+        .satisfiesExactly(
+            row -> assertThat(row).startsWith("line 2: the row has"),
+            row -> assertThat(row).isEqualTo("index {} {'sku':'A','price':5,'discount':2}"),
+            row -> assertThat(row).isEqualTo("index {} {'sku':'C','price':6}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b~1,2,~3,,", "a,b,~1,2~3,", "a,b,~1,2,~3,"})
+  void theHeaderOrEveryRowMayEndInADelimiter(String content) throws IOException {
+    assertThat(readContent(content)).containsExactly("index {} {'a':1,'b':2}", "index {} {'a':3}");
+  }
+
+  @Test
+  void theRowsDecideATieBetweenDelimiters() throws IOException {
+    assertThat(readContent("a;b, EUR~Lamp;12"))
+        .containsExactly("index {} {'a':'Lamp','b, EUR':12}");
+    assertThat(readContent("a,b;c~Lamp,12")).containsExactly("index {} {'a':'Lamp','b;c':12}");
+    String content = "a;b, EUR~Lamp;12,50";
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readContent(content))
+        .withMessageContainingAll("line 1", "--delimiter");
+    assertThat(readContent(content, "--delimiter=;"))
+        .containsExactly("index {} {'a':'Lamp','b, EUR':12.5}");
+  }
+
+  @Test
+  void theHeaderOfASubsetDeclaresATiedDelimiter() throws IOException {
+    assertThat(scanFile(writeContent("a,b;c~Lamp,12")).formatHeader()).isEqualTo("sep=,\na,b;c\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sku~NA~NA~A~A",
+        "{'sku':'NULL'}~{'sku':'NULL'}~{'sku':'Nan'}~{'sku':'A'}",
+        "{'sku':'4.00638E+12'}~{'sku':'4.00638E+12'}~{'sku':'A'}~{'sku':'A'}"
+      })
+  void rowsThatShareAMissingOrRoundedIdAreRejected(String content) throws IOException {
+    List<String> rows = readContent(content, "--id-field=sku");
+    assertThat(rows.subList(0, 2)).allMatch(row -> row.contains("would overwrite each other"));
+    assertThat(rows.subList(2, 4)).allMatch(row -> row.startsWith("index"));
   }
 }

@@ -19,5 +19,7 @@ class CheckpointTest {
     RowCounts skippedRow = new RowCounts(0, 0, 0, 1);
     assertThat(batch.finishBatch(rejectedRow, 0).mayHaveWritten()).isFalse();
     assertThat(batch.finishBatch(skippedRow, 0).mayHaveWritten()).isTrue();
+    assertThat(batch.finishBatch(rejectedRow, 0).markComplete().getRecord().rejectedRows()).isOne();
+    assertThat(batch.finishBatch(skippedRow, 0).markComplete().getRecord().rejectedRows()).isZero();
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,11 +20,15 @@ class LoadMappingsTest {
   @TempDir Path directory;
 
   private LoadMappings createMappings(String type, String content) throws IOException {
-    Path file = Files.writeString(directory.resolve("a.csv"), content);
+    return createMappings("a.csv", "'a':{'type':'%s'},'b':{'type':'%<s'}".formatted(type), content);
+  }
+
+  private LoadMappings createMappings(String fileName, String properties, String content)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve(fileName), content.replace('\'', '"'));
     InputOptions input = new InputOptions();
     new CommandLine(input).parseArgs(file.toString(), "--index", "items");
-    String mappingsJson =
-        "{'properties':{'a':{'type':'%s'},'b':{'type':'%<s'}}}".formatted(type).replace('\'', '"');
+    String mappingsJson = "{'properties':{%s}}".formatted(properties).replace('\'', '"');
     FieldMappings mappings = new FieldMappings(Json.MAPPER.readTree(mappingsJson));
     return new LoadMappings(
         null,
@@ -50,6 +55,37 @@ class LoadMappingsTest {
   @ValueSource(strings = {"search_as_you_type", "completion", "rank_feature"})
   void acceptsADigestWithoutAColumnOfNullMarkers(String type) throws IOException {
     assertThat(createMappings(type, "a,b\n5,n/a\n").matchesDigest(computeDigestOfFirstColumn(type)))
+        .isTrue();
+  }
+
+  @Test
+  void aFieldOfZeroDatesKeepsItsDigestWhenItIsMappedAsADate() throws IOException {
+    String content = "{'a':'0000-00-00'}";
+    String digest = createMappings("a.ndjson", "", content).getDigest();
+    LoadMappings dateMappings = createMappings("a.ndjson", "'a':{'type':'date'}", content);
+    assertThat(digest).isEqualTo(computeDigestOfFirstColumn("null"));
+    assertThat(dateMappings.getDigest()).isEqualTo(digest);
+    assertThat(dateMappings.matchesDigest(computeDigestOfFirstColumn("date"))).isTrue();
+    assertThat(createMappings("a.ndjson", "'a':{'type':'text'}", content).matchesDigest(digest))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFormatThatAcceptsARejectedDateChangesTheDigestOfRowsWithIds(boolean hasIds)
+      throws IOException {
+    String content = hasIds ? "{'_id':'A','a':20240131}" : "{'a':20240131}";
+    LoadMappings mappings = createMappings("a.ndjson", "'a':{'type':'date'}", content);
+    String field = "'a':{'type':'date','format':'%s||epoch_millis'}";
+    assertThat(
+            createMappings("a.ndjson", field.formatted("basic_date"), content)
+                .matchesDigest(mappings.getDigest()))
+        .isEqualTo(!hasIds);
+    assertThat(createMappings("a.ndjson", field.formatted("yyyy/MM/dd"), content).getDigest())
+        .isEqualTo(mappings.getDigest());
+    assertThat(
+            mappings.matchesDigest(
+                LoadMappings.computeDigest(Json.MAPPER.readTree("{\"fields\":{}}"))))
         .isTrue();
   }
 }
