@@ -25,6 +25,7 @@ import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.metadata.state.Task;
 import io.cedarline.metadata.task.TaskService;
 import io.cedarline.shard.mutation.IdempotencyKey;
+import io.cedarline.shardhost.housekeeping.ClusterClock;
 import io.cedarline.writecoordination.DocumentCoordinator;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +52,7 @@ public final class ByQueryService {
    */
   public ByQueryService(
       NodeRuntime runtime,
-      Clock clock,
+      ClusterClock clock,
       EventLoop timers,
       MetadataClient metadata,
       Fences fences,

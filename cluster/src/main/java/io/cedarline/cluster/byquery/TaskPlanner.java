@@ -10,7 +10,6 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
-import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Lane;
@@ -32,11 +31,13 @@ import io.cedarline.search.dependency.Dependency;
 import io.cedarline.search.dependency.Inputs;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.IndexedFields;
+import io.cedarline.search.request.ClockUse;
 import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.mutation.Fingerprint;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.shard.mutation.OutcomeQuery;
 import io.cedarline.shard.state.Generations;
+import io.cedarline.shardhost.housekeeping.ClusterClock;
 import io.cedarline.shardhost.write.StoredOutcomes;
 import io.cedarline.writecoordination.DocumentCoordinator;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fixes which documents a new task covers, and what its query means. Thread-safe. */
 record TaskPlanner(
-    Clock clock,
+    ClusterClock clock,
     Executor executor,
     ShardRouter router,
     DocumentCoordinator documents,
@@ -169,11 +170,14 @@ record TaskPlanner(
                     .map(target -> MatchScanner.getIndex(state, target))
                     .map(index -> documents.refresh(index, deadline.getRemaining()))
                     .toList())
-            .thenApply(
+            .thenCompose(
                 _ ->
-                    new CountedPlan(
-                        new Plan(spec, List.of(), clock.getEpochMillis(), credentialName, null),
-                        0));
+                    ClockUse.mayUseClock(spec.parseQueryJson())
+                        ? clock.readAgreedMillis()
+                        : completedFuture(clock.getEpochMillis()))
+            .thenApply(
+                nowMillis ->
+                    new CountedPlan(new Plan(spec, List.of(), nowMillis, credentialName, null), 0));
     // One search at a time, because a pattern can name more indices than a node admits searches.
     for (Target target : targets) {
       result = result.thenComposeAsync(counted -> addTarget(counted, target, state), executor);

@@ -74,6 +74,29 @@ class ByQueryTimeTest {
   }
 
   @Test
+  void disputedClockDecidesNoQueryWithNow() {
+    ByQueryFixture fixture = createFixture(3, "24h");
+    fixture.key = null;
+    SimulatedNode fastNode = fixture.cluster.getNode(0);
+    SimulatedNode stoppedNode = fixture.cluster.getNode(1);
+    stoppedNode.kill();
+    fastNode.kill();
+    fastNode.setWallClockOffset(Duration.ofDays(2));
+    fastNode.start();
+    fixture.cluster.runFor(Duration.ofSeconds(15));
+    assertThat(fixture.getProcess()).isSameAs(fastNode.getProcess());
+    String expired = "{'range':{'ends_at':{'lt':'now'}}}";
+
+    assertThatThrownBy(() -> fixture.submitTask(expired))
+        .hasMessageContaining("no majority of the nodes agrees on the time");
+    assertThat(fixture.finishTask(fixture.startTask("{'match_none':{}}")).changedCount()).isZero();
+
+    stoppedNode.start();
+    fixture.cluster.awaitAllNodes();
+    assertThat(fixture.finishTask(fixture.startTask(expired)).changedCount()).isEqualTo(6);
+  }
+
+  @Test
   void raisedRetentionKeepsACompletedTask() {
     ByQueryFixture fixture = createFixture(1, "10s");
     fixture.key = "key";

@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Finds out how the result of a search can depend on the time at which it runs. */
-final class ClockUse {
+public final class ClockUse {
   static final long UNROUNDED = 1;
   static final long UNUSED = Long.MAX_VALUE;
 
@@ -23,6 +23,11 @@ final class ClockUse {
       Pattern.compile("now((?:[+-]\\d{0,10}[yMwdhHm]){0,8}/[yMwdhHm])");
 
   private ClockUse() {}
+
+  /** Returns false only if the result of {@code query} is the same at any time. */
+  public static boolean mayUseClock(JsonNode query) {
+    return computePeriodMillis(query) != UNUSED;
+  }
 
   /**
    * Returns a period, counted from 1970, within which the result is constant. It errs towards
