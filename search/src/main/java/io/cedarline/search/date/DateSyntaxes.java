@@ -13,8 +13,12 @@ import java.util.Map;
 
 /** Resolves the name of a built-in date format, or a {@link DateTimeFormatter} pattern. */
 final class DateSyntaxes {
-  /** English names, with ISO weeks: they start on Monday, and the first has at least four days. */
-  private static final Locale LOCALE = Locale.forLanguageTag("en-u-rg-gbzzzz");
+  /**
+   * English names, with ISO weeks: they start on Monday, and the first has at least four days. The
+   * region has such weeks and no English names of its own. The JDK resolves a region override, as
+   * in {@code en-u-rg-gbzzzz}, without thread safety.
+   */
+  private static final Locale LOCALE = Locale.of("en", "AD");
 
   private static final String STRICT_PREFIX = "strict_";
   private static final String FRACTION = ".SSS";

@@ -16,9 +16,11 @@ public final class DateFieldType extends NumericFieldType {
   private static final long YEAR_ONE_MILLIS = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
 
   private final DateFormat format;
+  private final boolean keepsLoneWeekYears;
 
-  DateFieldType(String name, JsonOptions parameters) {
+  DateFieldType(String name, JsonOptions parameters, boolean keepsLoneWeekYears) {
     super(name, parameters);
+    this.keepsLoneWeekYears = keepsLoneWeekYears;
     String pattern = parameters.findString("format");
     format = pattern == null ? DateFormat.DEFAULT : DateFormat.of(pattern);
   }
@@ -29,7 +31,10 @@ public final class DateFieldType extends NumericFieldType {
 
   /** Returns the field's own format unless a request has a {@code pattern}. */
   DateFormat resolveFormat(@Nullable String pattern) {
-    return pattern == null ? format : DateFormat.ofRequest(pattern, format.getPattern());
+    if (pattern == null) {
+      return format;
+    }
+    return keepsLoneWeekYears ? DateFormat.of(pattern) : DateFormat.ofRequest(pattern, format.getPattern());
   }
 
   /** Parses a date or date math with the field's format, in UTC, rounding down. */

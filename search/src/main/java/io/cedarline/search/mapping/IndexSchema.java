@@ -75,7 +75,11 @@ public final class IndexSchema {
     this.settings = settings;
     this.analyzers = analyzers;
     this.defect = defect;
-    parser = new MappingParser(analyzers);
+    // A saved query is stored with its bounds, which every release must read alike.
+    boolean keepsLoneWeekYears =
+        settings.getAnalysisVersion() < 3
+            && canonicalMappings.toString().contains("\"type\":\"percolator\"");
+    parser = new MappingParser(analyzers, keepsLoneWeekYears);
     mappings = ParsedMappings.parse(canonicalMappings, parser);
   }
 

@@ -32,6 +32,7 @@ public record IndexedFields(IndexSchema schema, Set<String> names) {
     JsonNode ownRoot = schema.parseMappingsJson();
     JsonNode otherRoot = other.parseMappingsJson();
     return hasDifference("", ownRoot, otherRoot)
+        || (includesSavedQueries() && !ownRoot.equals(otherRoot))
         || (Stream.of(ownRoot, otherRoot)
                 .anyMatch(root -> copiesToNames(root.path("dynamic_templates")))
             && mayMapOtherFields(ownRoot, otherRoot));
@@ -56,8 +57,15 @@ public record IndexedFields(IndexSchema schema, Set<String> names) {
   }
 
   private boolean hasSameAnalysis(IndexSettings other) {
-    return SynonymUpdates.hasSameIndexingAnalysis(schema, other)
+    return (includesSavedQueries()
+            ? schema.getSettings().hasSameAnalysis(other)
+            : SynonymUpdates.hasSameIndexingAnalysis(schema, other))
         && schema.getSettings().getAnalysisVersion() == other.getAnalysisVersion();
+  }
+
+  /** A saved query is indexed with the search analyzers of its fields. */
+  private boolean includesSavedQueries() {
+    return names.stream().anyMatch(name -> schema.findField(name) instanceof PercolatorFieldType);
   }
 
   private boolean isAnalyzed(String name) {

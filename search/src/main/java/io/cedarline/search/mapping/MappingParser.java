@@ -23,8 +23,11 @@ final class MappingParser {
       Map.of("true", DynamicMode.ADD, "false", DynamicMode.IGNORE, "strict", DynamicMode.REFUSE);
 
   private final IndexAnalyzers analyzers;
+  private final boolean keepsLoneWeekYears;
 
-  MappingParser(IndexAnalyzers analyzers) {
+  /** {@code keepsLoneWeekYears} makes a request's date format {@code YYYY} a week-based year. */
+  MappingParser(IndexAnalyzers analyzers, boolean keepsLoneWeekYears) {
+    this.keepsLoneWeekYears = keepsLoneWeekYears;
     this.analyzers = analyzers;
   }
 
@@ -124,7 +127,7 @@ final class MappingParser {
           new TextFieldType(path, parameters, analyzers, Shingles.NONE);
       case "keyword" -> new KeywordFieldType(path, parameters, analyzers);
       case "boolean" -> new BooleanFieldType(path, parameters);
-      case "date" -> new DateFieldType(path, parameters);
+      case "date" -> new DateFieldType(path, parameters, keepsLoneWeekYears);
       case "ip" -> new IpFieldType(path, parameters);
       case "percolator" -> new PercolatorFieldType(path, parameters);
       case "completion" -> new CompletionFieldType(path, parameters, analyzers);

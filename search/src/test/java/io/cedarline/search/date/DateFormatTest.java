@@ -1,5 +1,6 @@
 package io.cedarline.search.date;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,5 +117,26 @@ class DateFormatTest {
             DateFormat.of("yyyy-MM-dd HH:mmXXX VV")
                 .tryParse("2025-11-02 01:30-05:00 America/New_York"))
         .hasValue(Instant.parse("2025-11-02T06:30:00Z").toEpochMilli());
+  }
+
+  @Test
+  void threadsAgreeOnWeekDates() {
+    DateFormat format = DateFormat.of("YYYY-ww");
+    long mondayMillis = Instant.parse("2040-03-05T00:00:00Z").toEpochMilli();
+
+    assertThat(
+            IntStream.range(0, 100_000)
+                .parallel()
+                .mapToLong(_ -> format.parse("2040-10", ZoneOffset.UTC, false))
+                .distinct())
+        .containsExactly(mondayMillis);
+  }
+
+  @Test
+  void namesAreThoseOfPlainEnglish() {
+    long millis = Instant.parse("2020-09-01T15:00:00Z").toEpochMilli();
+
+    assertThat(DateFormat.of("EEE d MMM h a z").format(millis, ZoneId.of("America/New_York")))
+        .isEqualTo("Tue 1 Sep 11 AM EDT");
   }
 }

@@ -70,4 +70,22 @@ class LoneWeekYearTest {
   void correctsOnlyAYearThatStandsAlone(String pattern, String expected) {
     assertThat(DateFormat.correctLoneWeekYears(pattern)).isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 1"})
+  void indexWithSavedQueriesKeepsTheReadingOfItsVersion(int version, int expectedCount) {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            "{'analysis_version':" + version + "}",
+            "{'properties':{'query':{'type':'percolator'},'built':{'type':'date'}}}");
+    SearchRequest request =
+        SearchRequest.parse(
+            parseJson("{'query':{'range':{'built':{'gte':'2021','format':'YYYY'}}}}"), 0);
+    try (TestShards shards = new TestShards(directory, schema, 1)) {
+      shards.upsert("1", parseJson("{'built':'2021-01-02'}"));
+      shards.refresh();
+
+      assertThat(shards.search(request, shards.getTargets()).matchCount()).isEqualTo(expectedCount);
+    }
+  }
 }

@@ -94,4 +94,26 @@ class IndexedFieldsTest {
     assertThat(fields.mayDifferIn(createSchema(settings.replace("couch", "divan"), mappings)))
         .isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"divan, expanding", "couch, simple"})
+  void searchAnalysisCountsForSavedQueries(String synonym, String searchAnalyzer) {
+    String settings =
+        """
+        {'analysis':{'filter':{'rules':{'type':'synonym','synonyms':['sofa, couch']}},
+          'analyzer':{'expanding':{'tokenizer':'standard','filter':['rules']}}}}
+        """;
+    String mappings =
+        """
+        {'properties':{'query':{'type':'percolator'},
+          'title':{'type':'text','analyzer':'standard','search_analyzer':'expanding'}}}
+        """;
+    IndexedFields fields =
+        new IndexedFields(createSchema(settings, mappings), Set.of("query", "title"));
+
+    assertThat(
+            fields.mayDifferIn(
+                createSchema(settings.replace("couch", synonym), mappings.replace("expanding", searchAnalyzer))))
+        .isTrue();
+  }
 }
