@@ -44,7 +44,8 @@ record DefinitionValidator(@Nullable IndexSchema previous) {
     validateExpressions(
         findTemplateExpressions(stored),
         schema -> findTemplateExpressions(schema.parseMappingsJson()));
-    MappingParser parser = new MappingParser(buildAnalyzers(settings), /* keepsLoneWeekYears= */ false);
+    MappingParser parser =
+        new MappingParser(buildAnalyzers(settings), /* keepsLoneWeekYears= */ false);
     ParsedMappings parsed = ParsedMappings.parse(stored, parser);
     validateNullValues(parsed.fields().values());
     validateVectorFields(settings, parsed);

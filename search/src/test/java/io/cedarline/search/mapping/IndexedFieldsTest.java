@@ -113,7 +113,9 @@ class IndexedFieldsTest {
 
     assertThat(
             fields.mayDifferIn(
-                createSchema(settings.replace("couch", synonym), mappings.replace("expanding", searchAnalyzer))))
+                createSchema(
+                    settings.replace("couch", synonym),
+                    mappings.replace("expanding", searchAnalyzer))))
         .isTrue();
   }
 }
