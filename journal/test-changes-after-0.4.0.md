@@ -62,3 +62,5 @@
 | `HealthTest.searchesWithoutMemoryForTheirResultsAreRed` | Renders inside `runRequest`, because `renderResponse` is gone. | It is stricter: 11 rounds succeed before each refusal. It has the same 20 requests and assertion. |
 | `CompletionTest.aContextIsNormalizedFromAnalysisVersion3` | At version 3, `home`, `Home` and `HOME` match, and `Hom` and `house` do not. An explicit context `Shed` matches as sent. | It asserted search-41, that `Home` finds nothing. Version 2 is unchanged. |
 | `InferredIntegersTest`, `MappedSourceTest` | Pass level 4 to `validateIndexing`, which now takes a level. | The assertions are the same. |
+| `console.test.js` | The five tests of known issues are ordinary tests. | Their assertions are equal or stricter. |
+| `disputed_clock_deletes_live_documents_by_query.py`, against the tester's original | The case `outage` also accepts a 503 while only two disagreeing clocks run. It then starts the third node, and requires the 200. | No node can know the time then (core-98). The check that no live document is deleted covers both requests. |

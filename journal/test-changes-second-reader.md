@@ -95,3 +95,8 @@ The other files only gained tests.
 It does not pass if either part fails. It was run with stubs for Maven and `bin/reproduce`, with 8 and with 32 cores. Of the six combinations of
 Maven passing or failing, and the reproductions passing, failing or being killed, only that in which both pass gave exit code 0. The copy has no `target/`, so it cannot
 test stale jars. If Maven fails, the reproductions' output is not printed, and remains in `.tools/reproductions.log`.
+
+### 2b820793 and beb38d4d
+
+Their changes to existing tests only add cases, and a parameter to the set-up of `LoadMappingsTest`. The new `disputed_clock_deletes_live_documents_by_query.py` rightly accepts
+a 503 while two clocks disagree. Its control accepts that too, although the clocks agree, so it cannot detect a needless refusal. `accepts_dispute=not CONTROL` would restore that.
