@@ -99,4 +99,4 @@ test stale jars. If Maven fails, the reproductions' output is not printed, and r
 ### 2b820793 and beb38d4d
 
 Their changes to existing tests only add cases, and a parameter to the set-up of `LoadMappingsTest`. The new `disputed_clock_deletes_live_documents_by_query.py` rightly accepts
-a 503 while two clocks disagree. Its control accepts that too, although the clocks agree, so it cannot detect a needless refusal. `accepts_dispute=not CONTROL` would restore that.
+a 503 while two clocks disagree. Its control accepted that too, although the clocks agree. The control requires the 200 again; it was run, and passes.

@@ -50,7 +50,7 @@ def run_case(cluster, network, case):
         cluster.set_clock_offset(fast_node, STEP_SECONDS)
         cluster.restart(fast_node)
         if case == "outage":
-            delete_expired(fast_node["url"], case, accepts_dispute=True)
+            delete_expired(fast_node["url"], case, accepts_dispute=not CONTROL)
             cluster.restart(other_node)
     delete_expired(fast_node["url"], case)
     cluster.set_clock_offset(fast_node, 0)
