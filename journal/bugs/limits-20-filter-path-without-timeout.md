@@ -6,3 +6,10 @@ Found by a model tester of the fixes for limits. 0.2.0 has it too.
 - **Fix.** It stops with a 504 after 30 s, or after 1 s if the client has closed its side. A limit on patterns was rejected, because it would refuse cheap requests.
 - **Tests.** `FilterTimeoutTest`, `filter_path_holds_http_workers.py`.
 - **Limit.** A client that stays connected holds a worker for those 30 s, or a channel's thread if the response is below 128 KiB.
+
+## Patterns as a trie
+
+- **Fix.** `PathPatterns` puts the patterns in a trie, so a field costs one lookup however many literal names they have. The four reads with 1,500
+  patterns `**.xN` now take 0.5 s.
+- **Test.** `FilterTimeoutTest.patternsWithoutAWildcardInANameAreNotComparedOneByOne`.
+- **Limit.** Segments with a wildcard, such as `x*N`, are still compared one by one. The timeout's test and both scripts now use those.

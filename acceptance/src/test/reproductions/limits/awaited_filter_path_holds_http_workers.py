@@ -12,7 +12,7 @@ from limits_support import encode_bulk, log_request
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 SOURCE = {f"field{number}": number for number in range(50)}
-PATTERNS = ",".join(f"**.x{number}" for number in range(2 if CONTROL else 1500))
+PATTERNS = ",".join(f"**.x*{number}" for number in range(2 if CONTROL else 1500))
 
 
 def main():
@@ -20,7 +20,7 @@ def main():
         url, path = cluster.urls[0], f"/listings/_mget?filter_path={PATTERNS}"
         send_checked(url, "PUT", "/listings/_doc/1", SOURCE)
         for _ in range(4):
-            executor.submit(log_request, url, "POST", path, {"ids": ["1"] * 3000}, 25)
+            executor.submit(log_request, url, "POST", path, {"ids": ["1"] * 9000}, 25)
         time.sleep(3)
         body = encode_bulk((number, SOURCE) for number in range(500))
         if (status := log_request(url, "POST", "/listings/_bulk?timeout=2s", body, 15)[0]) != 200:

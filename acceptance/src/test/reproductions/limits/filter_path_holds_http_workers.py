@@ -20,11 +20,11 @@ def main() -> str | None:
         url = cluster.urls[0]
         source = {f"field{number}": number for number in range(50)}
         send_checked(url, "PUT", "/listings/_doc/1", source)
-        patterns = ",".join(f"**.x{number}" for number in range(2 if CONTROL else 1500))
+        patterns = ",".join(f"**.x*{number}" for number in range(2 if CONTROL else 1500))
         path = f"/listings/_mget?timeout=1s&filter_path={patterns}"
         with ThreadPoolExecutor(4) as executor:
             for _ in range(4):
-                executor.submit(log_request, url, "POST", path, {"ids": ["1"] * 3000}, 3)
+                executor.submit(log_request, url, "POST", path, {"ids": ["1"] * 9000}, 3)
         body = encode_bulk((number, source) for number in range(500))
         status = log_request(url, "POST", "/listings/_bulk?timeout=2s", body, 20)[0]
         log_request(url, "PUT", "/listings/_doc/2", source, 3)

@@ -3,12 +3,9 @@ package io.cedarline.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import io.cedarline.common.text.Wildcards;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * tree can be 25 times the size of its text. One thread owns an instance.
  */
 final class FilterPath {
-  private static final String ANY_LEVELS = "**";
-  private static final Set<List<String>> WHOLE_VALUE = Set.of(List.of());
-
   /** A container that has been entered. {@code fieldName} is null in an array and at the root. */
   private record Container(@Nullable String fieldName, boolean isArray) {}
 
@@ -37,42 +31,36 @@ final class FilterPath {
   /** Copies the selected part of the value of {@code input}; without expressions, all of it. */
   static void copyFiltered(List<String> expressions, JsonParser input, JsonGenerator output)
       throws IOException {
-    Set<List<String>> includes = new HashSet<>();
-    Set<List<String>> excludes = new HashSet<>();
+    List<String> includes = new ArrayList<>();
+    List<String> excludes = new ArrayList<>();
     for (String expression : expressions) {
       if (expression.startsWith("-")) {
-        excludes.add(splitPath(expression.substring(1)));
+        excludes.add(expression.substring(1));
       } else {
-        includes.add(splitPath(expression));
+        includes.add(expression);
       }
     }
     input.nextToken();
     new FilterPath(input, output)
-        .copyValue(null, includes.isEmpty() ? WHOLE_VALUE : includes, excludes);
+        .copyValue(
+            null,
+            includes.isEmpty() ? PathPatterns.WHOLE_VALUE : PathPatterns.compile(includes),
+            PathPatterns.compile(excludes));
     if (output.getOutputContext().getEntryCount() == 0) {
       output.writeStartObject();
       output.writeEndObject();
     }
   }
 
-  private static List<String> splitPath(String path) {
-    return List.of(path.split("\\.", -1));
-  }
-
-  private static boolean selectsWholeValue(Set<List<String>> paths) {
-    return paths.contains(List.of()) || paths.contains(List.of(ANY_LEVELS));
-  }
-
   /** Copies the current value. The paths are relative to it. */
-  private void copyValue(
-      @Nullable String fieldName, Set<List<String>> includes, Set<List<String>> excludes)
+  private void copyValue(@Nullable String fieldName, PathPatterns includes, PathPatterns excludes)
       throws IOException {
     JsonToken token = input.currentToken();
-    if (includes.isEmpty() || selectsWholeValue(excludes)) {
+    if (includes.isEmpty() || excludes.selectsWholeValue()) {
       input.skipChildren();
     } else if (token.isStructStart()) {
       copyContainer(new Container(fieldName, token == JsonToken.START_ARRAY), includes, excludes);
-    } else if (selectsWholeValue(includes)) {
+    } else if (includes.selectsWholeValue()) {
       writePendingContainers();
       writeFieldName(fieldName);
       if (token.isNumeric()) {
@@ -83,11 +71,10 @@ final class FilterPath {
     }
   }
 
-  private void copyContainer(
-      Container container, Set<List<String>> includes, Set<List<String>> excludes)
+  private void copyContainer(Container container, PathPatterns includes, PathPatterns excludes)
       throws IOException {
     pendingContainers.add(container);
-    if (selectsWholeValue(includes)) {
+    if (includes.selectsWholeValue()) {
       writePendingContainers();
     }
     while (!input.nextValue().isStructEnd()) {
@@ -95,7 +82,7 @@ final class FilterPath {
         copyValue(null, includes, excludes);
       } else {
         String name = input.currentName();
-        copyValue(name, enterField(includes, name), enterField(excludes, name));
+        copyValue(name, includes.enterField(name), excludes.enterField(name));
       }
     }
     if (!pendingContainers.isEmpty()) {
@@ -121,38 +108,5 @@ final class FilterPath {
     if (fieldName != null) {
       output.writeFieldName(fieldName);
     }
-  }
-
-  private static Set<List<String>> enterField(Set<List<String>> paths, String dottedName) {
-    if (paths.isEmpty() || selectsWholeValue(paths)) {
-      return paths;
-    }
-    Set<List<String>> remainders = paths;
-    for (String name : splitPath(dottedName)) {
-      remainders = descend(remainders, name);
-    }
-    return remainders;
-  }
-
-  /** Returns what is left of each path that matches a field called {@code name}. */
-  private static Set<List<String>> descend(Set<List<String>> paths, String name) {
-    Set<List<String>> remainders = new HashSet<>();
-    for (List<String> path : paths) {
-      int first = 0;
-      while (first < path.size() && path.get(first).equals(ANY_LEVELS)) {
-        first++;
-      }
-      if (first == path.size()) {
-        remainders.add(List.of());
-        continue;
-      }
-      if (first > 0) {
-        remainders.add(path);
-      }
-      if (Wildcards.matches(path.get(first), name)) {
-        remainders.add(path.subList(first + 1, path.size()));
-      }
-    }
-    return remainders;
   }
 }

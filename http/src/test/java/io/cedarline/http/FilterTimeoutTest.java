@@ -11,11 +11,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class FilterTimeoutTest {
+  @Test
+  void patternsWithoutAWildcardInANameAreNotComparedOneByOne() {
+    List<String> patterns = IntStream.range(0, 10_000).mapToObj(i -> "**.x" + i).toList();
+    byte[] body = ("{\"docs\":[" + "{\"a\":1},".repeat(200_000) + "{\"x7\":2}]}").getBytes(UTF_8);
+    ResponseFormat format = new ResponseFormat(false, patterns, false, false);
+
+    RestResponse response =
+        format.applyCancellable(RestResponse.ofJsonBytes(200, body), _ -> {}, () -> false);
+
+    assertThat(response.body()).asString(UTF_8).isEqualTo("{\"docs\":[{\"x7\":2}]}");
+  }
+
   /** Without the timeout, this takes many minutes. */
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void filterPathStopsAfterItsClientHasLeft() {
-    List<String> patterns = IntStream.range(0, 10_000).mapToObj(i -> "**.x" + i).toList();
+    List<String> patterns = IntStream.range(0, 10_000).mapToObj(i -> "**.x*" + i).toList();
     byte[] body = ("{\"docs\":[" + "{\"a\":1},".repeat(1_000_000) + "1]}").getBytes(UTF_8);
     ResponseFormat format = new ResponseFormat(false, patterns, false, false);
 
