@@ -60,6 +60,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     BackupDirectory directory = BackupDirectory.create(outputDirectory);
     int formatVersion = LevelRange.SUPPORTED.oldest();
+    TaskTable tasks = new TaskTable();
     List<IndexBackup.Result> results = new ArrayList<>();
     for (Map.Entry<String, JsonNode> index : aliasesByIndex.properties()) {
       if (IndexNames.isPattern(indexExpression)
@@ -82,12 +83,13 @@ public final class BackupCommand implements Callable<Integer> {
               directory,
               results.size(),
               command.commandLine().getErr());
-      results.add(result);
+      results.add(result.internTasks(tasks));
       formatVersion = Math.max(formatVersion, result.featureLevel());
     }
-    List<Manifest.Index> indices = addConsumers(results);
+    List<Manifest.Index> indices = addConsumers(results, tasks);
     directory.complete(
-        new Manifest(formatVersion, startTime.toString(), Instant.now().toString(), indices),
+        new Manifest(
+            formatVersion, startTime.toString(), Instant.now().toString(), indices, tasks.toJson()),
         aliases.allMembers());
     PrintWriter output = command.commandLine().getOut();
     for (Manifest.Index index : indices) {
@@ -103,7 +105,7 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /** Consumers can change while later indices are copied. */
-  private List<Manifest.Index> addConsumers(List<IndexBackup.Result> results)
+  private List<Manifest.Index> addConsumers(List<IndexBackup.Result> results, TaskTable tasks)
       throws IOException, InterruptedException {
     List<JsonNode> movedConsumers = new ArrayList<>();
     for (IndexBackup.Result result : results) {
@@ -127,7 +129,7 @@ public final class BackupCommand implements Callable<Integer> {
                 result
                     .consumers()
                     .addTo(result.entry(), movedConsumers)
-                    .withTasks(TaskBackup.completeEntries(result, results)))
+                    .withTasks(TaskBackup.completeEntries(result, results, tasks)))
         .toList();
   }
 }

@@ -34,7 +34,13 @@ final class IndexBackup {
       Manifest.Index entry,
       ConsumerBackup consumers,
       @Nullable List<BackupEntry> tasks,
-      int featureLevel) {}
+      int featureLevel) {
+    Result internTasks(TaskTable table) {
+      return tasks == null
+          ? this
+          : new Result(entry, consumers, table.internEntries(tasks), featureLevel);
+    }
+  }
 
   private final Transfer transfer;
   private final String name;

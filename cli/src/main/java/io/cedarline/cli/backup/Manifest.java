@@ -21,9 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param formatVersion the feature level after the last page, which a restoring cluster needs
  * @param startTime every write that was acknowledged before this instant is in the backup
  * @param endTime no write that was sent after this instant is in the backup
+ * @param tasks the distinct entries of keyed by-query tasks; null if there is none
  */
 @JsonNaming(SnakeCaseStrategy.class)
-record Manifest(int formatVersion, String startTime, String endTime, List<Index> indices) {
+record Manifest(
+    int formatVersion,
+    String startTime,
+    String endTime,
+    List<Index> indices,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode tasks) {
   /** Has no histories and no events. */
   private static final int OLDEST_FORMAT_VERSION = 1;
 
@@ -38,7 +44,11 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
     }
     List<Index> indices = json.required("indices").valueStream().map(Manifest::parseIndex).toList();
     return new Manifest(
-        version, json.required("start_time").asText(), json.required("end_time").asText(), indices);
+        version,
+        json.required("start_time").asText(),
+        json.required("end_time").asText(),
+        indices,
+        json.get("tasks"));
   }
 
   /**
@@ -102,7 +112,8 @@ record Manifest(int formatVersion, String startTime, String endTime, List<Index>
    * @param writeHistories by alias, the former write indices that may hold the outcome of a retry
    * @param feeds by consumer UUID, the part with its undelivered events, and what its status omits
    * @param loads the records of loaded files before the first page; null below feature level 3
-   * @param tasks the keyed by-query tasks after the last page; null below feature level 4
+   * @param tasks the positions in {@link Manifest#tasks} of its tasks after the last page; null
+   *     below feature level 4
    * @param consumers those after the backup's last page, each with its status
    * @param nextSequence above every sequence number in the backup
    * @param keyWatermark the outcome of an idempotency key dated below this may be missing

@@ -47,9 +47,11 @@ record TaskBackup(Transfer transfer, String indexName, @Nullable List<ExportedTa
         : BackupEntry.createEntries(firstTasks, readTasks(transfer, indexName));
   }
 
-  /** Returns the tasks of {@code result}, which is one of {@code results}, for the manifest. */
+  /**
+   * Returns the positions in {@code table} of the tasks of {@code result}, one of {@code results}.
+   */
   static @Nullable JsonNode completeEntries(
-      IndexBackup.Result result, List<IndexBackup.Result> results) {
+      IndexBackup.Result result, List<IndexBackup.Result> results, TaskTable table) {
     Map<UUID, List<BackupEntry>> entriesByIndex = new LinkedHashMap<>();
     for (IndexBackup.Result each : results) {
       if (each.tasks() != null) {
@@ -59,27 +61,35 @@ record TaskBackup(Transfer transfer, String indexName, @Nullable List<ExportedTa
     UUID indexUuid = UUID.fromString(result.entry().uuid());
     return entriesByIndex.isEmpty()
         ? null
-        : Json.MAPPER.valueToTree(BackupEntry.completeEntries(indexUuid, entriesByIndex));
+        : Json.MAPPER.valueToTree(
+            BackupEntry.completeEntries(indexUuid, entriesByIndex).stream()
+                .map(table::addEntry)
+                .toList());
   }
 
   /** Sends the entries of each task together, because a task can span indices. */
-  static void restoreTasks(Transfer transfer, List<IndexRestore> restores, PrintWriter output)
+  static void restoreTasks(
+      Transfer transfer, Manifest manifest, List<IndexRestore> restores, PrintWriter output)
       throws IOException {
-    Map<JsonNode, List<ObjectNode>> entriesByTask = new LinkedHashMap<>();
+    JsonNode table = manifest.tasks();
+    if (table == null) {
+      return;
+    }
+    Map<Integer, List<IndexRestore>> restoresByEntry = new LinkedHashMap<>();
     for (IndexRestore restore : restores) {
-      JsonNode entries = restore.index().tasks();
-      if (entries != null) {
-        for (JsonNode entry : entries) {
-          entriesByTask
-              .computeIfAbsent(entry.at("/task/id"), _ -> new ArrayList<>())
-              .add(
-                  entry
-                      .<ObjectNode>deepCopy()
-                      .put("indexUuid", restore.uuid())
-                      .put("renamed", !restore.name().equals(restore.index().name())));
+      JsonNode numbers = restore.index().tasks();
+      if (numbers != null) {
+        for (JsonNode number : numbers) {
+          restoresByEntry.computeIfAbsent(number.asInt(), _ -> new ArrayList<>()).add(restore);
         }
       }
     }
+    Map<JsonNode, List<ObjectNode>> entriesByTask = new LinkedHashMap<>();
+    restoresByEntry.forEach(
+        (number, entryRestores) -> {
+          ObjectNode entry = createRequestEntry((ObjectNode) table.required(number), entryRestores);
+          entriesByTask.computeIfAbsent(entry.at("/task/id"), _ -> new ArrayList<>()).add(entry);
+        });
     List<ObjectNode> batch = new ArrayList<>();
     long byteCount = 0;
     for (List<ObjectNode> entries : entriesByTask.values()) {
@@ -92,6 +102,15 @@ record TaskBackup(Transfer transfer, String indexName, @Nullable List<ExportedTa
     }
     sendEntries(transfer, batch);
     entriesByTask.values().forEach(entries -> reportUnfinishedTask(entries, output));
+  }
+
+  private static ObjectNode createRequestEntry(ObjectNode entry, List<IndexRestore> restores) {
+    return Json.MAPPER
+        .createObjectNode()
+        .putPOJO("indexUuids", restores.stream().map(IndexRestore::uuid).toList())
+        .put(
+            "renamed", restores.stream().anyMatch(each -> !each.name().equals(each.index().name())))
+        .setAll(entry);
   }
 
   /** Empties {@code batch}. */

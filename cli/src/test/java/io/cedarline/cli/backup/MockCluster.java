@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -22,7 +23,10 @@ import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import picocli.CommandLine;
 
-/** Answers the backup and the restore of an empty index {@code items}, and records each change. */
+/**
+ * Answers the backup and the restore of the empty indices {@code items} and {@code offers}, and
+ * records each change.
+ */
 final class MockCluster implements BeforeEachCallback, AfterEachCallback {
   final AtomicInteger level = new AtomicInteger(3);
   final Map<String, JsonNode> changesByPath = Collections.synchronizedMap(new LinkedHashMap<>());
@@ -31,6 +35,9 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
 
   /** The response to {@code GET /_alias}, with single quotes. */
   volatile String aliasesJson = "{'items': {'aliases': {}}}";
+
+  /** The by-query tasks of each index, with single quotes. */
+  volatile String tasksJson = "[]";
 
   private HttpServer server;
 
@@ -55,19 +62,25 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
         switch (path) {
           case "/_alias", "/*/_alias" -> aliasesJson;
           case "/_cluster/feature_level" -> "{'level': %d}".formatted(level.get());
-          case "/items/_backup" ->
-              "{'name': 'items', 'uuid': '00000000-0000-0000-0000-000000000001', 'cursors': ['first'], 'mapping_history': [], 'feature_level': %d}"
-                  .formatted(level.getAndSet(levelAfterFirstDescription));
+          case "/items/_backup" -> describeIndex("items", new UUID(0, 1));
+          case "/offers/_backup" -> describeIndex("offers", new UUID(0, 2));
+          case "/items/_backup/_tasks", "/offers/_backup/_tasks" -> "{'tasks': " + tasksJson + "}";
           // An empty page consists of the checksum 0.
           case "/_backup/first" -> "{'page': 'AAAAAA=='}";
-          case "/items/_loads" -> "{'loads': []}";
+          case "/items/_loads", "/offers/_loads" -> "{'loads': []}";
           case "/items/_restore" -> "{'uuid': 'target'}";
+          case "/offers/_restore" -> "{'uuid': 'second-target'}";
           default -> "{}";
         };
     try (exchange) {
       exchange.sendResponseHeaders(200, 0);
       exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
     }
+  }
+
+  private String describeIndex(String name, UUID uuid) {
+    return "{'name': '%s', 'uuid': '%s', 'cursors': ['first'], 'mapping_history': [], 'feature_level': %d}"
+        .formatted(name, uuid, level.getAndSet(levelAfterFirstDescription));
   }
 
   /** Returns the exit code. */

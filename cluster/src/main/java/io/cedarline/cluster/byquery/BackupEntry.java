@@ -82,7 +82,7 @@ public record BackupEntry(boolean contained, ExportedTask task) {
     entriesByIndex.values().stream()
         .flatMap(List::stream)
         .map(BackupEntry::task)
-        .filter(task -> task.indexUuids().contains(indexUuid) && !knownIds.contains(task.id()))
+        .filter(task -> !knownIds.contains(task.id()) && task.indexUuids().contains(indexUuid))
         .forEach(
             task -> missingById.put(task.id(), new BackupEntry(false, task.withProgress(null))));
     return Stream.concat(entries.stream(), missingById.values().stream()).toList();

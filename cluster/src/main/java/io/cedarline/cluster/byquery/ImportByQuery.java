@@ -41,16 +41,20 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
   }
 
   /**
-   * One task in one index.
+   * One task in the indices whose backups hold the same state of it.
    *
-   * @param indexUuid the restored index
-   * @param renamed whether that index has another name than in the backup
-   * @param contained whether the task had completed before the first page of the index was read
+   * @param indexUuids the restored indices
+   * @param renamed whether one of them has another name than in the backup
+   * @param contained whether the task had completed before the first page of each index was read
    * @param task as it was after the last page
    */
-  public record Entry(UUID indexUuid, boolean renamed, boolean contained, ExportedTask task) {
+  public record Entry(
+      List<UUID> indexUuids, boolean renamed, boolean contained, ExportedTask task) {
     public Entry {
-      Objects.requireNonNull(indexUuid, "[indexUuid] is missing");
+      indexUuids = List.copyOf(Objects.requireNonNull(indexUuids, "[indexUuids] is missing"));
+      if (indexUuids.isEmpty()) {
+        throw new IllegalArgumentException("[indexUuids] is empty");
+      }
       Objects.requireNonNull(task, "[task] is missing");
     }
   }
@@ -76,7 +80,8 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
     ClusterStateBuilder builder = state.toBuilder();
     for (List<Entry> group : entriesByTask.values()) {
       Entry first = group.getFirst();
-      UUID seed = UUID.nameUUIDFromBytes((first.task.id() + first.indexUuid).getBytes(UTF_8));
+      UUID seed =
+          UUID.nameUUIDFromBytes((first.task.id() + first.indexUuids.getFirst()).getBytes(UTF_8));
       String taskId = Long.toString(seed.getMostSignificantBits() >>> 1);
       if (!state.tasks().containsKey(taskId)) {
         builder.putTask(createTask(taskId, group, state, epochMillis));
@@ -85,11 +90,11 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
     return builder.build();
   }
 
-  private static IndexMetadata getIndex(ClusterState state, Entry entry) {
+  private static IndexMetadata getIndex(ClusterState state, UUID indexUuid) {
     IndexMetadata index =
         state
-            .findIndex(entry.indexUuid)
-            .orElseThrow(() -> LeaderDirectory.createUnknownIndexError(entry.indexUuid));
+            .findIndex(indexUuid)
+            .orElseThrow(() -> LeaderDirectory.createUnknownIndexError(indexUuid));
     if (!index.restoring()) {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT, "index [%s] is not being restored".formatted(index.name()));
@@ -101,11 +106,15 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
   private static Task createTask(
       String taskId, List<Entry> group, ClusterState state, long epochMillis) {
     ExportedTask latest = group.stream().map(Entry::task).max(AGE_ORDER).orElseThrow();
-    List<IndexMetadata> indices = group.stream().map(entry -> getIndex(state, entry)).toList();
+    List<IndexMetadata> indices =
+        group.stream()
+            .flatMap(entry -> entry.indexUuids.stream())
+            .map(uuid -> getIndex(state, uuid))
+            .toList();
     List<Entry> incomplete = group.stream().filter(entry -> !entry.contained).toList();
     // The counts and the position are those of all indices, so only all of them can continue.
     Scan scan =
-        incomplete.isEmpty() || group.size() < latest.indexUuids().size()
+        incomplete.isEmpty() || indices.size() < latest.indexUuids().size()
             ? null
             : createScan(latest, incomplete, state);
     Result result =
@@ -188,7 +197,8 @@ public record ImportByQuery(List<Entry> entries) implements MetadataCommand {
     for (Entry entry : entries) {
       for (Target source : Objects.requireNonNull(entry.task.progress()).plan().targets()) {
         if (source.indexUuid().equals(sourceUuid)) {
-          IndexMetadata index = getIndex(state, entry);
+          // An entry with a target belongs to the backup of that index alone.
+          IndexMetadata index = getIndex(state, entry.indexUuids.getFirst());
           Pin pin = Objects.requireNonNull(source.pin());
           IndexDefinition pinned = Objects.requireNonNull(pin.definition());
           return new Target(

@@ -123,7 +123,9 @@ class ByQueryRestoreTest {
       boolean renamed =
           !cluster.getState().findIndex(uuid).orElseThrow().name().equals(source.name());
       return BackupEntry.completeEntries(source.uuid(), entriesByIndex).stream()
-          .map(entry -> new ImportByQuery.Entry(uuid, renamed, entry.contained(), entry.task()))
+          .map(
+              entry ->
+                  new ImportByQuery.Entry(List.of(uuid), renamed, entry.contained(), entry.task()))
           .toList();
     }
   }
