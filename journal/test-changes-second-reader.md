@@ -69,7 +69,7 @@ No seed, timeout or limit was eased, except the two waits below, in `MajorityChe
 |---|---|---|
 | The simulator's `MajorityCheck` | The old check was wrong, because a membership counts from its append. The replacement is wider than that needs. It also accepts a membership that was appended after the acknowledgement, if it is applied within 1 s. It also passes if a later poll finds no status of the shard, after an earlier one found no majority. | Record the reachable replicas' last appended memberships at the acknowledgement, and check once. That needs a run of all seeds, so it remains open. |
 | `WorkloadRun.prepareReconciliation` (82df8280) | If an epoch begins during an attempt, all its answers are discarded unchecked. A new epoch also replaces the cached results that have scores, so the next attempt cannot show that one of them was stale. | Check the discarded answers too, apart from scores and their order, and report the number of attempts. It remains open. |
-| `ByQueryRestoreTest` | Tasks that started during the backup, or advanced during it under `max_docs`, must now be refused instead of finished. That is a narrower contract (core-82), and the refusal is checked strictly. No increment has `max_docs` any more, although `ENDS_BEFORE` and `PAUSES` still support it. | Run the former increment test for those two overlaps. |
+| `ByQueryRestoreTest` | Tasks that started during the backup, or advanced during it under `max_docs`, must now be refused instead of finished. That is a narrower contract (core-82), and the refusal is checked strictly. No increment had `max_docs` any more. | Restored for `ENDS_BEFORE` and `PAUSES` by `incrementKeepsItsLimitAlsoAfterASecondRestore`; the class was run, and passes. Its first draft repeated the key during the second backup, and failed for `PAUSES` with 4 of 30 changes: the task then advances under `max_docs`, for which the manual states a refusal. The test does not repeat it there. |
 | `second_replay_reports_changes_that_it_omits.py` | It ignored the status of every reprice, so it could pass without its trigger. | Restored: only the repetition after the restore may get the 409, and not in the control. The script and its control were run, and pass. |
 
 Apart from the discarded answers, the change of `WorkloadRun` is right. It fetches the term statistics between its two reads of the epoch's id,
@@ -96,7 +96,11 @@ It does not pass if either part fails. It was run with stubs for Maven and `bin/
 Maven passing or failing, and the reproductions passing, failing or being killed, only that in which both pass gave exit code 0. The copy has no `target/`, so it cannot
 test stale jars. If Maven fails, the reproductions' output is not printed, and remains in `.tools/reproductions.log`.
 
-### 2b820793 and beb38d4d
+### Later commits
 
-Their changes to existing tests only add cases, and a parameter to the set-up of `LoadMappingsTest`. The new `disputed_clock_deletes_live_documents_by_query.py` rightly accepts
+`FilterTimeoutTest` and the two scripts `*filter_path_holds_http_workers.py` have another workload, `**.x*N` instead of `**.xN`, and the scripts have 9,000 ids instead of 3,000.
+That is as strict: the former patterns are fast now and would trigger nothing, a new test covers them, and the limits and assertions are unchanged.
+The other changes up to 3f0c397a only add cases, or extend the set-up of `LoadMappingsTest`, `MockCluster` and `ByQueryRestoreTest`.
+
+The new `disputed_clock_deletes_live_documents_by_query.py` rightly accepts
 a 503 while two clocks disagree. Its control accepted that too, although the clocks agree. The control requires the 200 again; it was run, and passes.

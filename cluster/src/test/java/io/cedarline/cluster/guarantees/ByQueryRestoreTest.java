@@ -271,17 +271,29 @@ class ByQueryRestoreTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"ENDS_BEFORE", "PAUSES"})
+  void incrementKeepsItsLimitAlsoAfterASecondRestore(Overlap overlap) {
+    // A task with max_docs that advances during the second backup would be refused.
+    assertIncrementAppliesOnce(overlap, () -> {}, MAX_DOCUMENT_COUNT);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"ENDS_BEFORE", "PAUSES", "ENDS_DURING", "SPANS"})
   void incrementAppliesOnceAlsoAfterASecondRestore(Overlap overlap) {
     fixture.maxDocumentCount = Long.MAX_VALUE;
+    assertIncrementAppliesOnce(overlap, () -> fixture.startTask(QUERY), DOCUMENT_COUNT);
+  }
+
+  private void assertIncrementAppliesOnce(
+      Overlap overlap, Runnable duringSecondBackup, int expectedCount) {
     fixture.operation = INCREMENT;
     replaceIndices(createBackup(overlap));
-    replaceIndices(new Backup(INDEX, () -> fixture.startTask(QUERY)));
+    replaceIndices(new Backup(INDEX, duringSecondBackup));
 
     ByQueryState.Result result = runTask();
 
-    assertThat(fixture.searchIds("{'term':{'likes':1}}")).isEqualTo(formatIds(0, DOCUMENT_COUNT));
-    assertThat(result.changedCount()).isEqualTo(DOCUMENT_COUNT);
+    assertThat(fixture.searchIds("{'term':{'likes':1}}")).isEqualTo(formatIds(0, expectedCount));
+    assertThat(result.changedCount()).isEqualTo(expectedCount);
     assertThat(result.conflictCount()).isZero();
   }
 
