@@ -15,10 +15,11 @@ import java.util.Map;
 final class DateSyntaxes {
   /**
    * English names, with ISO weeks: they start on Monday, and the first has at least four days. The
-   * region has such weeks and no English names of its own. The JDK resolves a region override, as
-   * in {@code en-u-rg-gbzzzz}, without thread safety.
+   * region has such weeks, but neither English names of its own nor a zone that it prefers for an
+   * abbreviation. The JDK resolves a region override, as in {@code en-u-rg-gbzzzz}, without thread
+   * safety.
    */
-  private static final Locale LOCALE = Locale.of("en", "AD");
+  private static final Locale LOCALE = Locale.of("en", "IS");
 
   private static final String STRICT_PREFIX = "strict_";
   private static final String FRACTION = ".SSS";

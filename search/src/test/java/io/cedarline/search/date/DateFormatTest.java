@@ -139,4 +139,10 @@ class DateFormatTest {
     assertThat(DateFormat.of("EEE d MMM h a z").format(millis, ZoneId.of("America/New_York")))
         .isEqualTo("Tue 1 Sep 11 AM EDT");
   }
+
+  @Test
+  void zoneAbbreviationNamesNoZoneOfTheLocale() {
+    assertThat(DateFormat.of("yyyy-MM-dd HH z").parse("1980-07-01 10 CEST", ZoneOffset.UTC, false))
+        .isEqualTo(Instant.parse("1980-07-01T08:00:00Z").toEpochMilli());
+  }
 }
