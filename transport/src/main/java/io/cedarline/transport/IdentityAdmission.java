@@ -219,14 +219,6 @@ final class IdentityAdmission implements PeerAdmission {
           Refusal.Kind.UNVERIFIED,
           "the new process of node [%s] does not answer at [%s]".formatted(peer, run.address()));
     }
-    NodeRun replacedRun = registry.findRun(peer);
-    if (replacedRun != null && needsComparison(identity, replacedRun)) {
-      String reason =
-          "the disk of node [%s] may lack the changes of its run %d at [%s]"
-              .formatted(peer, replacedRun.number(), replacedRun.address());
-      return completedFuture(
-          Optional.of(new Refusal(reason, Refusal.Kind.UNVERIFIED, replacedRun)));
-    }
     return recordAdmission(peer, identity, holders);
   }
 
@@ -271,6 +263,15 @@ final class IdentityAdmission implements PeerAdmission {
 
   private CompletableFuture<Optional<Refusal>> recordAdmission(
       NodeId peer, PeerIdentity identity, List<Holder> replacedHolders) {
+    // The peer that superseded this run may have known only an earlier one of its continuity id.
+    NodeRun replacedRun = registry.findLastRun(peer);
+    if (replacedRun != null && needsComparison(identity, replacedRun)) {
+      String reason =
+          "the disk of node [%s] may lack the changes of its run %d at [%s]"
+              .formatted(peer, replacedRun.number(), replacedRun.address());
+      return completedFuture(
+          Optional.of(new Refusal(reason, Refusal.Kind.UNVERIFIED, replacedRun)));
+    }
     if (identity.supersededIds().contains(local.run().continuityId())) {
       String reason = describeSupersession(localName, local.run());
       handleRefusal(peer, new Refusal(reason, Refusal.Kind.SUPERSEDED));

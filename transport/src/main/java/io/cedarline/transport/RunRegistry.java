@@ -12,6 +12,7 @@ import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.disk.DiskFullException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,10 @@ final class RunRegistry {
   private final Executor writer;
   private final EventLoop timers;
   private final Map<NodeId, NodeRun> runs = new ConcurrentHashMap<>();
+
+  /** The last run of each name that {@link #runs} lacks, kept until a successor is admitted. */
+  private final Map<NodeId, NodeRun> supersededRuns = new HashMap<>();
+
   private final SequencedSet<UUID> supersededIds = new LinkedHashSet<>();
   private final Set<HostAndPort> inheritedAddresses = ConcurrentHashMap.newKeySet();
   private volatile @Nullable UUID clusterUuid;
@@ -68,6 +74,7 @@ final class RunRegistry {
         content.runs().forEach(entry -> runs.put(entry.node(), entry.run()));
         supersededIds.addAll(content.supersededIds());
         inheritedAddresses.addAll(content.inheritedAddresses());
+        moveSupersededRuns();
       }
     } catch (CorruptDataException e) {
       logger.warn("{} is damaged; the node learns its content from its peers", path, e);
@@ -80,6 +87,11 @@ final class RunRegistry {
 
   @Nullable NodeRun findRun(NodeId node) {
     return runs.get(node);
+  }
+
+  /** Unlike {@link #findRun}, also returns a run whose continuity id was superseded since. */
+  synchronized @Nullable NodeRun findLastRun(NodeId node) {
+    return runs.getOrDefault(node, supersededRuns.get(node));
   }
 
   synchronized boolean isSuperseded(UUID continuityId) {
@@ -115,6 +127,7 @@ final class RunRegistry {
   synchronized CompletableFuture<Void> recordRun(
       @Nullable UUID newClusterUuid, NodeId node, NodeRun run, List<UUID> newSupersededIds) {
     NodeRun previous = runs.put(node, run);
+    supersededRuns.remove(node);
     boolean wasInherited = inheritedAddresses.remove(run.address());
     boolean hasNewCluster = newClusterUuid != null && !newClusterUuid.equals(clusterUuid);
     if (hasNewCluster) {
@@ -123,12 +136,22 @@ final class RunRegistry {
     if (supersededIds.addAll(newSupersededIds)
         || previous == null
         || !previous.continuityId().equals(run.continuityId())) {
-      runs.values().removeIf(each -> supersededIds.contains(each.continuityId()));
+      moveSupersededRuns();
       lastContinuityWrite = scheduleWrite();
     } else if (hasNewCluster || wasInherited || !previous.equals(run)) {
       scheduleWrite();
     }
     return lastContinuityWrite;
+  }
+
+  private synchronized void moveSupersededRuns() {
+    runs.forEach(
+        (node, run) -> {
+          if (supersededIds.contains(run.continuityId())) {
+            supersededRuns.put(node, run);
+            runs.remove(node);
+          }
+        });
   }
 
   private synchronized CompletableFuture<Void> scheduleWrite() {
@@ -159,7 +182,9 @@ final class RunRegistry {
     queuedWrite = null;
     return new Content(
         clusterUuid,
-        runs.entrySet().stream().map(entry -> new Entry(entry.getKey(), entry.getValue())).toList(),
+        Stream.concat(runs.entrySet().stream(), supersededRuns.entrySet().stream())
+            .map(entry -> new Entry(entry.getKey(), entry.getValue()))
+            .toList(),
         List.copyOf(supersededIds),
         List.copyOf(inheritedAddresses));
   }

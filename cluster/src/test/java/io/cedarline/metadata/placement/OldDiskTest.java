@@ -445,6 +445,49 @@ class OldDiskTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void peerThatWasAbsentDoesNotHideASnapshot(boolean isRestored, boolean restartsInformedPeer) {
+    SimulatedCluster cluster = startClusterWithIdentityChecks(3);
+    PlacementFixture fixture = new PlacementFixture(cluster, 1, 0);
+    SimulatedNode node = cluster.getNode(fixture.getRoutes().getFirst().getNodes().getFirst());
+    List<SimulatedNode> peers = cluster.getNodes().stream().filter(each -> each != node).toList();
+    SimulatedNode informedPeer = peers.getFirst();
+    SimulatedNode absentPeer = peers.getLast();
+    absentPeer.kill();
+    SimulatedNode.Backup backup = node.createBackup();
+    node.kill();
+    node.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    fixture.writeDocuments(5);
+
+    informedPeer.kill();
+    node.losePower();
+    if (isRestored) {
+      node.restoreBackup(backup);
+    }
+    node.start();
+    absentPeer.start();
+    cluster.runFor(Duration.ofSeconds(2));
+    // The informed peer learns of the supersession from the other peer first.
+    node.getRuntime().pause();
+    informedPeer.start();
+    cluster.runFor(Duration.ofSeconds(2));
+    if (restartsInformedPeer) {
+      informedPeer.kill();
+      informedPeer.start();
+    }
+    node.getRuntime().resume();
+
+    if (isRestored) {
+      assertSoleReplicaWaits(fixture, node);
+    } else {
+      cluster.runFor(Duration.ofSeconds(15));
+      fixture.writeDocuments(5);
+      fixture.checkFeedAndDocuments();
+    }
+  }
+
   @Test
   void diskThatKnowsNoPeerIsAdmittedAfterTheComparison() {
     SimulatedCluster cluster = startClusterWithIdentityChecks(1);
