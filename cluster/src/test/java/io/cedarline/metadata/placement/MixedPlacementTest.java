@@ -41,18 +41,22 @@ class MixedPlacementTest {
   }
 
   private void addSearchReplica(PlacementFixture fixture) {
+    addSearchReplicas(fixture, 1);
+  }
+
+  private void addSearchReplicas(PlacementFixture fixture, int count) {
     cluster.await(
         fixture
             .getProcess()
             .getIndices()
             .updateSettings(
                 PlacementFixture.INDEX,
-                SimulatedCluster.parseJson("{\"number_of_search_replicas\": 1}"),
+                SimulatedCluster.parseJson("{\"number_of_search_replicas\": " + count + "}"),
                 SimulatedCluster.TIMEOUT));
     fixture.writeUntil(
         () ->
             fixture.getRoutes().stream()
-                .noneMatch(route -> route.membership().searchReplicas().isEmpty()));
+                .allMatch(route -> route.membership().searchReplicas().size() >= count));
     cluster.awaitStatus(HealthStatus.GREEN);
   }
 
@@ -124,6 +128,24 @@ class MixedPlacementTest {
     cluster.runFor(Duration.ofMinutes(1));
 
     assertOneVoterPerZone(fixture);
+  }
+
+  @Test
+  void rebuildOfOneVoterRemovesOnlyOneSearchReplica() {
+    addNodes(5, CLUSTER_MANAGER, DATA, SEARCH);
+    PlacementFixture fixture = formCluster(1, 2);
+    addSearchReplicas(fixture, 2);
+    ShardRoute route = fixture.getRoutes().getFirst();
+    NodeId lostNode = route.getVoterNodes().getLast();
+
+    cluster.getNode(lostNode).kill();
+    cluster.runFor(REBUILD_TIME);
+
+    ShardRoute rebuiltRoute = fixture.getRoutes().getFirst();
+    assertThat(rebuiltRoute.getVoterNodes()).hasSize(3).doesNotContain(lostNode);
+    assertThat(rebuiltRoute.membership().searchReplicas())
+        .singleElement()
+        .isIn(route.membership().searchReplicas());
   }
 
   @Test

@@ -46,6 +46,13 @@ record LedGroup(
     return getMembership().voters();
   }
 
+  /** Returns whether the applied membership is at or after {@code replicaId}, and lacks it. */
+  boolean provesRemoval(ReplicaId replicaId) {
+    return status.appliedIndex() >= replicaId.number()
+        && !getMembership().contains(replicaId)
+        && !getMembership().previousVoters().contains(replicaId);
+  }
+
   boolean hasMemberOn(NodeId node) {
     return getMembership().getMembers().stream().anyMatch(member -> member.node().equals(node));
   }

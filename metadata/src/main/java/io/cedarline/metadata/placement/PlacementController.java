@@ -314,8 +314,6 @@ final class PlacementController implements ClusterController {
                 group ->
                     group != null
                         && !group.getShardId().isAncestorOf(shardId)
-                        && group.status().appliedIndex() >= replicaId.number()
-                        && !group.getMembership().contains(replicaId)
-                        && !group.getMembership().previousVoters().contains(replicaId));
+                        && group.provesRemoval(replicaId));
   }
 }

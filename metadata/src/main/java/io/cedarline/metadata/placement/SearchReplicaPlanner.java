@@ -49,12 +49,26 @@ record SearchReplicaPlanner(
   private Optional<ReplicaId> findVoterObstacle() {
     if (!lacksVoter()
         || !group.getMembership().learners().isEmpty()
-        || plan.listCandidates(group).findAny().isPresent()) {
+        || plan.listCandidates(group).findAny().isPresent()
+        || plan.listNodes().stream().anyMatch(this::isFreeAfterDeletion)) {
       return Optional.empty();
     }
     return streamReplicas()
         .filter(replica -> canHoldVoter(plan.getNode(replica.node())))
         .findFirst();
+  }
+
+  /** Returns whether only the pending deletion of a removed replica keeps a voter off the node. */
+  private boolean isFreeAfterDeletion(PlacementNode node) {
+    return canHoldVoter(node)
+        && !node.slow()
+        && !group.hasMemberOn(node.id())
+        && node.replicas().stream()
+            .filter(replica -> replica.shardId().overlaps(group.getShardId()))
+            .allMatch(
+                replica ->
+                    replica.shardId().equals(group.getShardId())
+                        && group.provesRemoval(replica.replicaId()));
   }
 
   /** A node that is free, or still deletes its replica, can take that voter instead. */
