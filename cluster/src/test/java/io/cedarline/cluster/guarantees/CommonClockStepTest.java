@@ -157,6 +157,42 @@ class CommonClockStepTest {
   }
 
   @Test
+  void correctionOfOneSlowClockDoesNotSpreadToAStartingNode() {
+    SimulatedNode slowNode = cluster.getNode(1);
+    slowNode.kill();
+    cluster.getNode(2).kill();
+    slowNode.setWallClockOffset(STEP.negated());
+    slowNode.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    stepClocks(List.of(slowNode), STEP);
+    cluster.runFor(Duration.ofSeconds(4));
+    cluster.getNode(2).start();
+    cluster.awaitAllNodes();
+    saveDocuments("past", Duration.ofHours(-1));
+
+    assertThat(countDocumentsLater("past")).isZero();
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void nodeWhoseFirstMajorityHasAWrongTimeAdoptsItsJump() {
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    SimulatedNode restartedNode = cluster.getNode(0);
+    stepClocks(List.of(cluster.getNode(1)), STEP);
+    cluster.runFor(Duration.ofSeconds(4));
+    cluster.getNode(2).kill();
+    restartedNode.kill();
+    restartedNode.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    startAhead(List.of(cluster.getNode(2)));
+    cluster.runFor(Duration.ofSeconds(10));
+    stepClocks(List.of(restartedNode), STEP);
+
+    assertThat(countDocumentsLater("tomorrow")).isEqualTo(DOCUMENT_COUNT);
+    assertThat(listProblems()).anyMatch(problem -> problem.contains("[n0] delays expiry"));
+  }
+
+  @Test
   void stepThatIsCorrectedAfterARollingRestartNeedsNoConfirmation() {
     stepClocks(cluster.getNodes(), STEP);
     for (SimulatedNode node : cluster.getNodes()) {

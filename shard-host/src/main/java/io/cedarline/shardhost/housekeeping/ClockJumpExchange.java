@@ -54,7 +54,9 @@ public final class ClockJumpExchange {
   private final ClusterClock clock;
   private final ConfirmedClock confirmedClock;
   private final long startMillis;
-  private volatile boolean isInformed;
+
+  /** The clock's count of accepted advances when the peers were last asked for jumps, or -1. */
+  private volatile int informedAdvanceCount = -1;
 
   public ClockJumpExchange(
       NodeRuntime runtime, Transport transport, ClusterClock clock, ConfirmedClock confirmedClock) {
@@ -71,20 +73,29 @@ public final class ClockJumpExchange {
     return runtime.getFeatureLevel().getCommitted() >= FeatureLevel.FOURTH;
   }
 
+  /**
+   * Read {@code advanceCount} before the clock, and call this after, so that both concern one time.
+   */
+  private boolean isInformedAt(int advanceCount) {
+    return advanceCount == confirmedClock.getAcceptedAdvanceCount();
+  }
+
   private Report createReport() {
-    boolean wasInformed = isInformed;
+    int advanceCount = informedAdvanceCount;
     ConfirmedClock.Reading reading = confirmedClock.readClock();
     return new Report(
         reading.confirmedOrigin() + clock.getMonotonicMillis(),
         reading.hasJump(),
-        wasInformed,
+        isInformedAt(advanceCount),
         clock.isAgreed(reading.confirmedOrigin()));
   }
 
   /** Returns the time without unconfirmed jumps, or empty while this node may have missed one. */
   public OptionalLong findConfirmedMillis() {
-    return isInformed || !hasFourthLevel()
-        ? OptionalLong.of(confirmedClock.getEpochMillis())
+    int advanceCount = informedAdvanceCount;
+    long confirmedMillis = confirmedClock.getEpochMillis();
+    return isInformedAt(advanceCount) || !hasFourthLevel()
+        ? OptionalLong.of(confirmedMillis)
         : OptionalLong.empty();
   }
 
@@ -93,7 +104,7 @@ public final class ClockJumpExchange {
     boolean isDue =
         hasFourthLevel()
             && !clock.listNodes().isEmpty()
-            && (!isInformed || confirmedClock.readClock().hasJump());
+            && (!isInformedAt(informedAdvanceCount) || confirmedClock.readClock().hasJump());
     CompletableFuture<Void> exchange = isDue ? exchangeReports() : completedFuture(null);
     exchange.whenCompleteAsync(
         (_, _) -> loop.schedule(EXCHANGE_INTERVAL, () -> exchangePeriodically(loop)), loop);
@@ -102,11 +113,12 @@ public final class ClockJumpExchange {
   private CompletableFuture<Void> exchangeReports() {
     List<NodeId> peers = clock.selectPeers();
     long requestMillis = clock.getMonotonicMillis();
+    int advanceCount = confirmedClock.getAcceptedAdvanceCount();
     return collectResults(peers, peer -> requestAnswer(peer, requestMillis))
         .thenCompose(
             answers -> {
-              if (!isInformed) {
-                adoptJumps(answers, peers.size());
+              if (advanceCount != informedAdvanceCount) {
+                adoptJumps(answers, peers.size(), advanceCount);
               }
               ConfirmedClock.Reading reading = confirmedClock.readClock();
               long agreeingCount =
@@ -129,9 +141,8 @@ public final class ClockJumpExchange {
             });
   }
 
-  private void adoptJumps(List<Answer> answers, int peerCount) {
-    long origin = confirmedClock.readClock().origin();
-    List<Answer> witnesses = answers.stream().filter(answer -> showsJump(answer, origin)).toList();
+  private void adoptJumps(List<Answer> answers, int peerCount, int advanceCount) {
+    List<Answer> witnesses = selectWitnesses(answers, peerCount);
     witnesses.stream()
         .filter(answer -> answer.report.isInformed)
         .findFirst()
@@ -139,8 +150,25 @@ public final class ClockJumpExchange {
     witnesses.forEach(answer -> confirmedClock.adoptJump(answer.confirmedOrigin));
     boolean hasWaited = clock.getMonotonicMillis() - startMillis >= STARTUP_WAIT.toMillis();
     if (answers.size() == peerCount || (hasWaited && !answers.isEmpty())) {
-      isInformed = true;
+      informedAdvanceCount = advanceCount;
     }
+  }
+
+  /**
+   * Omits the jump of a single peer if this node and half of its peers have that time without one.
+   * They are the majority from which that peer then accepts the time.
+   */
+  private List<Answer> selectWitnesses(List<Answer> answers, int peerCount) {
+    ConfirmedClock.Reading reading = confirmedClock.readClock();
+    List<Answer> witnesses =
+        answers.stream().filter(answer -> showsJump(answer, reading.origin())).toList();
+    long agreeingCount =
+        answers.stream()
+            .filter(answer -> answer.report.isAgreed && confirms(answer, reading))
+            .count();
+    boolean isOutvoted =
+        witnesses.size() == 1 && !reading.hasJump() && 2 * agreeingCount >= peerCount;
+    return isOutvoted && witnesses.getFirst().report.hasJump ? List.of() : witnesses;
   }
 
   /**

@@ -50,6 +50,8 @@ public final class ConfirmedClock {
   /** Whether {@link #reading} follows the first comparison in which a majority agreed. */
   private boolean wasCompared;
 
+  private int acceptedAdvanceCount;
+
   /**
    * The origin that {@link #jumpFile} gave at the start, which lags by the time since its write.
    */
@@ -118,6 +120,9 @@ public final class ConfirmedClock {
     // A clock that was slow at the start is overruled by the first majority, which is no jump.
     boolean acceptsChange =
         nodeCount == 0 || (isStarting && !reading.hasJump() && !clock.hasEverStepped());
+    if (acceptsChange && origin - reading.origin > ClusterClock.TOLERANCE_MILLIS) {
+      acceptedAdvanceCount++;
+    }
     long confirmedOrigin = acceptsChange ? origin : reading.confirmedOrigin;
     if (nodeCount == 1) {
       confirmedOrigin = Math.min(confirmedOrigin, soleOrigin);
@@ -128,6 +133,11 @@ public final class ConfirmedClock {
     boolean isJump = origin - confirmedOrigin > ClusterClock.TOLERANCE_MILLIS;
     reading = new Reading(origin, isJump ? confirmedOrigin : origin);
     return reading;
+  }
+
+  /** Returns how often a start has exempted an advance, which the peers may know as a jump. */
+  synchronized int getAcceptedAdvanceCount() {
+    return acceptedAdvanceCount;
   }
 
   /** Returns by how much the clock is ahead of the confirmed time, or zero. */
