@@ -4,5 +4,8 @@ Found by a model tester of the fixes since 0.4.0, on real processes.
 
 - **Symptom.** A later load is told to finish a load whose content no longer exists.
 - **Cause**, read in the code. `OwnIdPlanner` leaves the superseded record unfinished, and `DerivedIdPlanner.beginLoad` counts it.
-- **Fix.** None was tried.
-- **Test.** `load/superseded_load_blocks_later_files.py` is expected to fail.
+- **Fix.** An unfinished load with `--id-field` does not count once the checkpoints show later content at each of its paths. Deleting its record would let another machine
+  repeat the old file, and marking it complete would make that machine skip the unsent rows.
+- **Wrong guess.** The first version ignored every replaced load. `LoadSequenceIT` failed: a file without ids can be resumed from a copy, and would then double rows.
+- **Limit.** A record has no paths, and shows ids only through `--id-field`. So another state directory, or a load with an `_id` column, still gets the refusal, which names the request that abandons the load.
+- **Test.** `LoadHistoryTest`, and `load/superseded_load_blocks_later_files.py`.

@@ -4,5 +4,6 @@ Found by a model tester of the fixes since 0.4.0, on real processes.
 
 - **Symptom.** The load says that the correction would overwrite a later line, which is false.
 - **Cause**, read in the code. `SupersededRows` compares ids, and ignores actions and fields.
-- **Fix.** None was tried.
-- **Test.** `load/rejected_row_file_omits_partial_update.py` is expected to fail.
+- **Fix.** Two updates that only merge a `doc` conflict only if they share a top-level field. Any other row conflicts with every row of its id, as before.
+- **Limit.** Updates of different children of one object still count as a conflict, and the output names the omitted line.
+- **Test.** `SupersededRowsTest`, and `load/rejected_row_file_omits_partial_update.py`.

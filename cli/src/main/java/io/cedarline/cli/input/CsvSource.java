@@ -12,7 +12,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
@@ -216,8 +215,9 @@ final class CsvSource implements RowSource {
   }
 
   @Override
-  public void readIds(ObjLongConsumer<List<String>> consumer) throws IOException {
-    readRecords(cells -> consumer.accept(listPossibleIds(cells), cells.line()));
+  public void readTargets(Consumer<RowTarget> consumer) throws IOException {
+    readRecords(
+        cells -> consumer.accept(new RowTarget(cells.line(), listPossibleIds(cells), null)));
   }
 
   /** Surplus or missing delimiters move the id, unless it is in the first column. */

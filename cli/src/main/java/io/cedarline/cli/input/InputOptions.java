@@ -163,6 +163,11 @@ public final class InputOptions {
     return description.startsWith(describeRecordOptions());
   }
 
+  /** Returns whether {@code description}, from {@link #describeOptions}, has an --id-field. */
+  public static boolean hasIdField(String description) {
+    return !description.startsWith("[null, ");
+  }
+
   private String describeRecordOptions() {
     return "[%s, %s, %s, %s, %s, "
         .formatted(idField, getFormat(), encoding, skippedLineCount, delimiter);

@@ -8,15 +8,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.NdjsonReader.Line;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,20 +86,39 @@ final class NdjsonSource implements RowSource {
   }
 
   @Override
-  public void readIds(ObjLongConsumer<List<String>> consumer) throws IOException {
+  public void readTargets(Consumer<RowTarget> consumer) throws IOException {
     Pattern idPattern = compileIdPattern(Objects.requireNonNullElse(options.idField, Row.ID));
     readRows(
         (row, text) ->
             consumer.accept(
-                row instanceof Row.Write write
-                    ? Stream.ofNullable(write.metadata().get(Row.ID)).map(JsonNode::asText).toList()
-                    : idPattern
-                        .matcher(text.formatRecord())
-                        .results()
-                        .map(NdjsonSource::parseId)
-                        .toList(),
-                row.line()),
+                new RowTarget(
+                    row.line(),
+                    row instanceof Row.Write write
+                        ? Stream.ofNullable(write.metadata().get(Row.ID))
+                            .map(JsonNode::asText)
+                            .toList()
+                        : idPattern
+                            .matcher(text.formatRecord())
+                            .results()
+                            .map(NdjsonSource::parseId)
+                            .toList(),
+                    findUpdatedFields(row))),
         (_, _) -> false);
+  }
+
+  /** Returns null unless {@code row} is an update that only merges its {@code doc}. */
+  private static @Nullable Set<String> findUpdatedFields(Row row) {
+    if (!(row instanceof Row.Write write) || !write.action().equals("update")) {
+      return null;
+    }
+    JsonNode body = Uncheck.get(() -> Json.MAPPER.readTree(write.body()));
+    if (!body.path("doc").isObject() || body.has("script") || body.has("upsert")) {
+      return null;
+    }
+    return body.path("doc")
+        .propertyStream()
+        .map(field -> field.getKey().split("\\.", -1)[0])
+        .collect(Collectors.toSet());
   }
 
   /** It finds {@code _id} or {@code idField} in malformed JSON, also in Extended JSON. */

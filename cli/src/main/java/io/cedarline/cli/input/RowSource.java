@@ -2,11 +2,9 @@ package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 
 /** A file that has been scanned once. One thread owns it. */
 public interface RowSource {
@@ -36,11 +34,8 @@ public interface RowSource {
     return false;
   }
 
-  /**
-   * Passes the id and the line of each row. For a malformed row, it passes each text that may be
-   * its id.
-   */
-  void readIds(ObjLongConsumer<List<String>> consumer) throws IOException;
+  /** Passes the target of each row, in the file's order. */
+  void readTargets(Consumer<RowTarget> consumer) throws IOException;
 
   /** Passes as many rows as the scan did, in the file's order. */
   void readRows(BiConsumer<Row, RecordText> consumer) throws IOException;

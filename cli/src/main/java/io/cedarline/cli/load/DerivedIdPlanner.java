@@ -115,7 +115,7 @@ record DerivedIdPlanner(
       checkNoForgottenLoad();
     }
     LoadRecord unfinished =
-        others.stream().filter(other -> !other.complete()).findFirst().orElse(null);
+        others.stream().filter(other -> mayAddRows(history, other)).findFirst().orElse(null);
     if ((documentCount > 0 || unfinished != null) && !keepsIds && !flags.appends) {
       throw new IllegalArgumentException(
           ("[%s] has rows without ids, and index [%s] has %s, so no row was written. Pass --append"
@@ -139,6 +139,12 @@ record DerivedIdPlanner(
           others.stream().map(LoadRecord::sha256).toList());
     }
     return history.createCheckpoint(request, record, Kind.UNRECORDED, replaced != null);
+  }
+
+  /** A later version of a file with ids has replaced the remaining rows of the earlier one. */
+  private static boolean mayAddRows(LoadHistory history, LoadRecord load) {
+    return !load.complete()
+        && !(InputOptions.hasIdField(load.options()) && history.isReplaced(load));
   }
 
   private IllegalArgumentException createUnfinishedLoadError(

@@ -49,7 +49,7 @@ title,sku,price~lamp, red,A,5~b,B,1~c,C,1 | [red, A]
 """)
   void aMalformedRowHasEachPossibleId(String content, String expectedIds) throws IOException {
     List<List<String>> ids = new ArrayList<>();
-    scanFile(writeContent(content), "--id-field=sku").readIds((rowIds, _) -> ids.add(rowIds));
+    scanFile(writeContent(content), "--id-field=sku").readTargets(row -> ids.add(row.ids()));
     assertThat(ids.getFirst()).hasToString(expectedIds);
   }
 
