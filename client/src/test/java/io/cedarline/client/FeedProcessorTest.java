@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.client.ScriptedNode.Response;
+import io.cedarline.client.feed.FeedConsumer;
 import io.cedarline.client.feed.FeedPage;
 import io.cedarline.client.feed.FeedProcessor;
 import io.cedarline.client.feed.FeedStore;
 import io.cedarline.client.feed.ReadOptions;
+import io.cedarline.client.http.ApiClient;
+import io.cedarline.client.http.ConnectionSettings;
+import io.cedarline.client.http.RetryPolicy;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +26,23 @@ class FeedProcessorTest {
 
   private static Response createError(int status, String type) {
     return new Response(status, "{\"error\":{\"type\":\"" + type + "\",\"reason\":\"text\"}}");
+  }
+
+  @Test
+  void readOutlastsTheTimeoutOnlyWhileItsResponseArrives() throws Exception {
+    String body = "{\"events\":[" + EVENT + "],\"cursor\":\"c1\"}";
+    Duration timeout = Duration.ofSeconds(2);
+    Duration delayPerByte = timeout.multipliedBy(3).dividedBy(2L * body.length());
+    try (ScriptedNode stalled = new ScriptedNode(ScriptedNode.STALL);
+        ScriptedNode slow = new ScriptedNode(new Response(200, body, delayPerByte))) {
+      ApiClient client =
+          new ApiClient(
+              List.of(stalled.getUrl(), slow.getUrl()),
+              ConnectionSettings.DEFAULT.withTimeout(timeout));
+      FeedConsumer consumer =
+          new FeedConsumer(client, RetryPolicy.withTimeout(Duration.ofSeconds(20)), "audit");
+      assertThat(consumer.readPage(null, ReadOptions.DEFAULT).endCursor()).isEqualTo("c1");
+    }
   }
 
   @Test

@@ -5,17 +5,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 
 /** A loopback server that answers from a script, and repeats the script's last response. */
 final class ScriptedNode implements AutoCloseable {
-  record Response(int status, String body) {}
+  record Response(int status, String body, Duration delayPerByte) {
+    Response(int status, String body) {
+      this(status, body, Duration.ZERO);
+    }
+  }
 
   /** Closes the connection after it has read the request. */
   static final Response DISCONNECT = new Response(0, "");
@@ -50,9 +57,22 @@ final class ScriptedNode implements AutoCloseable {
     }
     if (!response.equals(DISCONNECT)) {
       exchange.sendResponseHeaders(response.status(), 0);
-      exchange.getResponseBody().write(response.body().getBytes(UTF_8));
+      writeBody(response, exchange.getResponseBody());
     }
     exchange.close();
+  }
+
+  private static void writeBody(Response response, OutputStream output) throws IOException {
+    byte[] body = response.body().getBytes(UTF_8);
+    if (response.delayPerByte().isZero()) {
+      output.write(body);
+      return;
+    }
+    for (byte value : body) {
+      output.write(value);
+      output.flush();
+      LockSupport.parkNanos(response.delayPerByte().toNanos());
+    }
   }
 
   @Override

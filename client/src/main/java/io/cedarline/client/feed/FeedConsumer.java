@@ -65,7 +65,9 @@ public final class FeedConsumer {
       request.put("cursor", cursor);
     }
     ApiResponse response =
-        client.sendWithRetries("POST", path + "/_read", request.toString(), retryPolicy);
+        client
+            .withIdleTimeout()
+            .sendWithRetries("POST", path + "/_read", request.toString(), retryPolicy);
     response.checkSuccess();
     FeedPage page = FeedPageParser.parsePage(cursor, response.body());
     if (!page.unavailableRanges().isEmpty()) {

@@ -2,6 +2,7 @@ package io.cedarline.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
@@ -27,6 +28,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,7 @@ public final class ApiClient {
   private final List<URI> urls;
   private final ConnectionSettings settings;
   private final NodeSelector selector;
+  private final boolean restartsTimeoutOnData;
 
   public ApiClient(List<URI> urls) {
     this(urls, ConnectionSettings.DEFAULT);
@@ -72,6 +76,22 @@ public final class ApiClient {
     this.urls = urls.stream().distinct().toList();
     this.settings = settings;
     selector = new NodeSelector(this.urls, selection, System::nanoTime);
+    restartsTimeoutOnData = false;
+  }
+
+  private ApiClient(ApiClient original) {
+    urls = original.urls;
+    settings = original.settings;
+    selector = original.selector;
+    restartsTimeoutOnData = true;
+  }
+
+  /**
+   * Returns a client with the same node selection whose timeout restarts with each part of a
+   * response body, so that a large response can pass a slow link.
+   */
+  public ApiClient withIdleTimeout() {
+    return new ApiClient(this);
   }
 
   /** Encodes user-supplied text, such as an index name or id, for a path or query. */
@@ -240,13 +260,27 @@ public final class ApiClient {
   /** {@link HttpRequest#timeout} ends with the headers, so it misses a node that stalls later. */
   private ApiResponse exchange(HttpRequest request, long deadlineNanos) throws IOException {
     String description = request.method() + " " + request.uri();
-    Future<HttpResponse<byte[]>> exchange =
-        settings.httpClient().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    AtomicLong currentDeadlineNanos = new AtomicLong(deadlineNanos);
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    Consumer<byte[]> bodyListener =
+        bytes -> {
+          body.writeBytes(bytes);
+          if (restartsTimeoutOnData) {
+            currentDeadlineNanos.set(
+                System.nanoTime() + TimeUnit.NANOSECONDS.convert(settings.timeout()));
+          }
+        };
+    Future<HttpResponse<Void>> exchange =
+        settings
+            .httpClient()
+            .sendAsync(
+                request,
+                HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                    part -> part.ifPresent(bodyListener)));
     long timeoutMillis = settings.timeout().toMillis();
     try {
-      HttpResponse<byte[]> response =
-          exchange.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-      return new ApiResponse(description, response.statusCode(), response.body());
+      int status = awaitResult(exchange, currentDeadlineNanos).statusCode();
+      return new ApiResponse(description, status, body.toByteArray());
     } catch (ExecutionException e) {
       throw classifyFailure(description, Objects.requireNonNull(e.getCause()));
     } catch (TimeoutException e) {
@@ -257,6 +291,20 @@ public final class ApiClient {
       exchange.cancel(true);
       Thread.currentThread().interrupt();
       throw new InterruptedIOException(description + " was interrupted");
+    }
+  }
+
+  /** Another thread may postpone {@code deadlineNanos} meanwhile. */
+  private static <T> T awaitResult(Future<T> future, AtomicLong deadlineNanos)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    while (true) {
+      try {
+        return future.get(deadlineNanos.get() - System.nanoTime(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException e) {
+        if (deadlineNanos.get() - System.nanoTime() <= 0) {
+          throw e;
+        }
+      }
     }
   }
 
