@@ -40,6 +40,7 @@ final class BatchCollector {
   private final CompletableFuture<BatchCollector> completion = new CompletableFuture<>();
   private final List<Item> items = new ArrayList<>();
   private final int byteBudget;
+  private final boolean isSmall;
   private int remainingBytes;
   private boolean backlogged;
 
@@ -50,7 +51,9 @@ final class BatchCollector {
       EventLoop loop,
       Executor renderer,
       List<Item> candidates,
-      int byteBudget) {
+      int byteBudget,
+      boolean isSmall) {
+    this.isSmall = isSmall;
     this.byteBudget = byteBudget;
     remainingBytes = byteBudget;
     this.consumer = consumer;
@@ -71,7 +74,7 @@ final class BatchCollector {
 
   /** A small request holds no reservation once it is collected. */
   int getReservedByteCount() {
-    return byteBudget == SMALL_REQUEST_BYTE_BUDGET ? 0 : getByteCount();
+    return isSmall ? 0 : getByteCount();
   }
 
   List<Item> getItemsInRangeOrder() {

@@ -64,6 +64,7 @@ final class ConsumerPublisher implements RequestBudget.Holder {
   private final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF);
   private @Nullable String sinkError;
   private boolean hasHung;
+  private final RequestSizeLimit sizeLimit = new RequestSizeLimit();
 
   /** The next request starts after this shard, so that a backlog starves no shard. */
   private @Nullable ShardId lastServedShard;
@@ -200,14 +201,12 @@ final class ConsumerPublisher implements RequestBudget.Holder {
   }
 
   private void startRequest() {
-    sendWhenCollected(
-        collectBatches(findCandidates(List.of()), budget, BatchCollector.REQUEST_BYTE_BUDGET));
+    sendWhenCollected(collectBatches(findCandidates(List.of()), budget));
   }
 
   /** While other sinks hold the node's budget, only a large event waits for it. */
   private void startSmallRequest() {
-    collectBatches(
-            findCandidates(List.of()), smallRequestBudget, BatchCollector.SMALL_REQUEST_BYTE_BUDGET)
+    collectBatches(findCandidates(List.of()), smallRequestBudget)
         .thenAccept(
             collector -> {
               if (collector.getByteCount() > 2 * BatchCollector.SMALL_REQUEST_BYTE_BUDGET) {
@@ -220,8 +219,11 @@ final class ConsumerPublisher implements RequestBudget.Holder {
 
   /** Reduces the reservation in {@code source} to the result's, which the caller must release. */
   private CompletableFuture<BatchCollector> collectBatches(
-      List<Item> candidates, RequestBudget source, int byteBudget) {
-    return new BatchCollector(consumer, rounds, loop, renderer, candidates, byteBudget)
+      List<Item> candidates, RequestBudget source) {
+    boolean isSmall = source.equals(smallRequestBudget);
+    int byteBudget =
+        isSmall ? BatchCollector.SMALL_REQUEST_BYTE_BUDGET : sizeLimit.getMaxByteCount();
+    return new BatchCollector(consumer, rounds, loop, renderer, candidates, byteBudget, isSmall)
         .start()
         .thenApply(
             collector -> {
@@ -272,6 +274,7 @@ final class ConsumerPublisher implements RequestBudget.Holder {
             items.stream().map(item -> item.delivery().addToken(item.batch())).toList());
     List<ShardDelivery> senders = items.stream().map(Item::delivery).toList();
     boolean backlogged = collector.isBacklogged();
+    int eventByteCount = collector.getByteCount();
     CompletableFuture<BatchCollector> nextCollection = backlogged ? collectAhead(items) : null;
     long startNanos = runtime.getClock().getNanoTime();
     // The client encodes on the calling thread, which must not be the loop that consumers share.
@@ -281,12 +284,15 @@ final class ConsumerPublisher implements RequestBudget.Holder {
             (results, failure) ->
                 loop.execute(
                     () -> {
+                      Duration duration =
+                          Duration.ofNanos(runtime.getClock().getNanoTime() - startNanos);
                       if (failure == null) {
+                        sizeLimit.recordSuccess(eventByteCount, duration);
                         handleResults(senders, results);
                         continueDelivery(results, backlogged, nextCollection);
                       } else {
                         discardCollection(nextCollection);
-                        handleFailure(senders, failure, startNanos);
+                        handleFailure(senders, failure, eventByteCount, duration);
                       }
                       budget.release(this, byteCount);
                     }));
@@ -296,7 +302,7 @@ final class ConsumerPublisher implements RequestBudget.Holder {
   private @Nullable CompletableFuture<BatchCollector> collectAhead(List<Item> inFlight) {
     return deliveries.values().stream().allMatch(ShardDelivery::isConfirmed)
             && budget.tryReserve(this)
-        ? collectBatches(findCandidates(inFlight), budget, BatchCollector.REQUEST_BYTE_BUDGET)
+        ? collectBatches(findCandidates(inFlight), budget)
         : null;
   }
 
@@ -334,8 +340,12 @@ final class ConsumerPublisher implements RequestBudget.Holder {
     }
   }
 
-  private void handleFailure(List<ShardDelivery> senders, Throwable failure, long startNanos) {
-    hasHung |= runtime.getClock().getNanoTime() - startNanos >= MIN_HANG_DURATION.toNanos();
+  private void handleFailure(
+      List<ShardDelivery> senders, Throwable failure, int byteCount, Duration duration) {
+    if (duration.compareTo(MIN_HANG_DURATION) >= 0) {
+      hasHung = true;
+      sizeLimit.recordSlowFailure(byteCount);
+    }
     senders.forEach(ShardDelivery::handleUnknownOutcome);
     runtime.getCounters().add(NodeCounter.SINK_FAILURES, 1);
     String description = FeedErrors.describeFailure(failure);

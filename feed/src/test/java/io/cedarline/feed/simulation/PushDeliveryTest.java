@@ -120,6 +120,20 @@ class PushDeliveryTest {
   }
 
   @Test
+  void requestsShrinkUntilABacklogPassesASlowLinkAndGrowAfterwards() {
+    topic.setMaxRequestBytes(400_000);
+    IntStream.range(0, 300).forEach(i -> cluster.commitEvent("L" + i, Origin.CLIENT, 10_000));
+    cluster.assertDeliveredExactly(pricing);
+
+    topic.setMaxRequestBytes(Integer.MAX_VALUE);
+    int requestCount = topic.getRequests().size();
+    IntStream.range(0, 1000).forEach(i -> cluster.commitEvent("L" + i, Origin.CLIENT, 10_000));
+    cluster.assertDeliveredExactly(pricing);
+    assertThat(topic.getRequests().stream().skip(requestCount))
+        .anyMatch(request -> AppendRequestJson.encode(request).length > 2_000_000);
+  }
+
+  @Test
   void transientSinkErrorsDoNotReorderAHotDocument() {
     topic.setFaultRate(0.25);
     for (int i = 0; i < 2000; i++) {

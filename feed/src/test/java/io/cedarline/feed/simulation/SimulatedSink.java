@@ -49,6 +49,7 @@ public final class SimulatedSink {
     private boolean failsNextRequest;
     private double faultRate;
     private int restoreCount;
+    private int maxRequestBytes = Integer.MAX_VALUE;
     private Duration requestDelay = Duration.ofMillis(1);
 
     public List<JsonNode> getEvents() {
@@ -71,6 +72,11 @@ public final class SimulatedSink {
     /** Leaves each later request with events unanswered, as a hung disk does. */
     public void dropAppends() {
       dropsAppends = true;
+    }
+
+    /** Lets each larger request time out, as a slow link does. */
+    public void setMaxRequestBytes(int newMaxRequestBytes) {
+      maxRequestBytes = newMaxRequestBytes;
     }
 
     /** Answers the next request with an immediate error. */
@@ -195,6 +201,7 @@ public final class SimulatedSink {
         CLIENT_TIMEOUT,
         () -> runtime.runTask(() -> future.completeExceptionally(new IOException("timeout"))));
     if (!topic.reachable
+        || body.length > topic.maxRequestBytes
         || (topic.dropsAppends
             && request.batches().stream().anyMatch(batch -> !batch.events().isEmpty()))
         || drawFault(topic)) {
