@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -57,7 +58,7 @@ class CommitRecoveryIT {
     // These calls wait until the broker knows the topics.
     producer.partitionsFor(topic);
     producer.partitionsFor(config.getCursorTopic());
-    topicId = kafka.getTopics().fetchTopicId();
+    topicId = kafka.getTopics().fetchIds().eventTopicId();
     producer.initTransactions();
     producer.beginTransaction();
     writeCursor();
@@ -126,7 +127,7 @@ class CommitRecoveryIT {
   void anExpiredPageWithAConfirmedMarkerWasDelivered() throws Exception {
     producer.abortTransaction();
     SessionProducer session = new SessionProducer(producer, config, kafka.getTransactions());
-    new PageWriter(session, cursors, kafka.getTopics(), topicId, 1, CursorLog.NO_OFFSET)
+    createWriter(session, CursorLog.NO_OFFSET)
         .commitEvents(
             CURSOR, List.of(new ProducerRecord<>(config.topic(), new byte[1], new byte[1])), null);
     expireEvents();
@@ -165,7 +166,7 @@ class CommitRecoveryIT {
     assertThat(recoverState())
         .isEqualTo(
             new CommitRecovery.State(
-                CURSOR, 0, 1, offsets.withUndeliveredRanges(offsets.current()), Set.of()));
+                CURSOR, 0, 1, offsets.withUndeliveredRanges(offsets.current()), Set.of(), false));
   }
 
   @Test
@@ -210,11 +211,16 @@ class CommitRecoveryIT {
     assertRecoveryUnderAnotherProducerIdAbortsTransaction();
   }
 
+  private PageWriter createWriter(SessionProducer session, long cursorOffset) throws Exception {
+    Topics topics = kafka.getTopics();
+    return new PageWriter(
+        session, cursors, topics, topics.fetchIds(), new ReentrantLock(), 1, cursorOffset);
+  }
+
   private void commitEmptyPageAndBeginTransaction() throws Exception {
     producer.abortTransaction();
     SessionProducer session = new SessionProducer(producer, config, kafka.getTransactions());
-    new PageWriter(session, cursors, kafka.getTopics(), topicId, 1, CursorLog.NO_OFFSET)
-        .commitEvents(CURSOR, List.of(), null);
+    createWriter(session, CursorLog.NO_OFFSET).commitEvents(CURSOR, List.of(), null);
     producer.beginTransaction();
   }
 
@@ -236,10 +242,7 @@ class CommitRecoveryIT {
       SessionRecovery recovery =
           new SessionRecovery(connection, config.topic(), topicId, cursors, session);
       CommitRecovery.State state = recovery.recoverState(recovery.commitSessionRecord(CURSOR));
-      recovery.abortOpenTransactions(
-          new PageWriter(session, cursors, kafka.getTopics(), topicId, 1, state.cursorOffset()),
-          CURSOR,
-          state);
+      recovery.abortOpenTransactions(createWriter(session, state.cursorOffset()), CURSOR, state);
 
       assertThat(
               connection

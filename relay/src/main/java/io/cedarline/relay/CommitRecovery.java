@@ -28,13 +28,15 @@ final class CommitRecovery {
    * @param partitionCount over which keys have been distributed in this topic, or 0
    * @param undelivered committed events that must be written again before any other
    * @param producerIds of the cursor's transaction and of all later ones
+   * @param isTopicReplaced whether the cursor was written for a deleted event topic
    */
   record State(
       @Nullable CursorRecord cursor,
       long cursorOffset,
       int partitionCount,
       EventOffsets undelivered,
-      Set<Long> producerIds) {}
+      Set<Long> producerIds,
+      boolean isTopicReplaced) {}
 
   private final String topic;
   private final String topicId;
@@ -105,7 +107,7 @@ final class CommitRecovery {
       }
     }
     if (latest == null) {
-      return new State(null, CursorLog.NO_OFFSET, 0, EventOffsets.NONE, Set.of());
+      return new State(null, CursorLog.NO_OFFSET, 0, EventOffsets.NONE, Set.of(), false);
     }
     if (latest.isIncomplete()) {
       throw cursors.createLossError(
@@ -114,14 +116,16 @@ final class CommitRecovery {
               .formatted(latest.cursor().offset(), latest.cursor().topic()));
     }
     EventOffsets offsets = latest.decodeOffsets(topicId);
+    boolean isTopicReplaced = latest.belongsToDeletedTopic(topicId);
     return new State(
         latest.decodeCursor(),
         latest.cursor().offset(),
-        latest.belongsToDeletedTopic(topicId) ? 0 : latest.getPartitionCount(),
+        isTopicReplaced ? 0 : latest.getPartitionCount(),
         offsets.withUndeliveredRanges(findUndeliveredRanges(latest, offsets, sessionOffset)),
         // A cursor topic that was copied from another Kafka cluster has that cluster's producer
         // ids.
-        latest.belongsToDeletedTopic(topicId) ? Set.of() : collectProducerIds(latest, tail));
+        isTopicReplaced ? Set.of() : collectProducerIds(latest, tail),
+        isTopicReplaced);
   }
 
   private static Set<Long> collectProducerIds(Entry latest, CursorLog.Tail tail) {

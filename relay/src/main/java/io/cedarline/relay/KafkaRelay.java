@@ -12,6 +12,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -61,7 +64,7 @@ public final class KafkaRelay {
   private final TransactionLimits limits;
   private final IntConsumer eventCountListener;
   private final String relayId = UUID.randomUUID().toString();
-  private boolean hasClaimedCursor;
+  private final Lock commitLock = new ReentrantLock(true);
   private boolean hasConnected;
 
   /** Whether this relay has created the event topic, and has not claimed the cursor since. */
@@ -72,6 +75,12 @@ public final class KafkaRelay {
 
   /** The consumers from before a restore whose cursors the cluster still accepts. */
   private List<String> formerConsumerUuids = List.of();
+
+  /** The id of the cursor topic in which this relay last claimed the cursor, or empty. */
+  private String claimedCursorTopicId = "";
+
+  /** The id of the cursor topic to which {@link #sessionOffset} refers. */
+  private String sessionCursorTopicId = "";
 
   /** The offset of this relay's last committed session record. */
   private long sessionOffset = CursorLog.NO_OFFSET;
@@ -96,7 +105,9 @@ public final class KafkaRelay {
         TransactionState state = kafka.getTransactions().fetchTransactionState();
         boolean awaitsTakeover =
             takeover.isFenced() && takeover.continueWaiting(state, System.nanoTime());
-        if (isSuperseded(cursors, consumerUuid)) {
+        isTopicNew |= kafka.getTopics().prepareTopics();
+        Topics.Ids topicIds = kafka.getTopics().fetchIds();
+        if (isSuperseded(cursors, consumerUuid, topicIds)) {
           return;
         }
         if (feedFailure != null) {
@@ -105,7 +116,7 @@ public final class KafkaRelay {
         if (awaitsTakeover) {
           Thread.sleep(RETRY_DELAY);
         } else {
-          feedFailure = runSession(kafka, cursors, consumerUuid);
+          feedFailure = runSession(kafka, topicIds, cursors, consumerUuid);
         }
       } catch (KafkaException e) {
         checkRetryable(e);
@@ -114,6 +125,23 @@ public final class KafkaRelay {
           takeover.recordFencing(System.nanoTime());
         }
         Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  /**
+   * Interrupts {@code relayThread} from another thread, but waits up to {@code timeout} for a
+   * commit in progress. Once its events have expired, only its record of the markers shows their
+   * delivery.
+   */
+  public void interruptBetweenCommits(Thread relayThread, Duration timeout)
+      throws InterruptedException {
+    boolean isLocked = commitLock.tryLock(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    try {
+      relayThread.interrupt();
+    } finally {
+      if (isLocked) {
+        commitLock.unlock();
       }
     }
   }
@@ -154,18 +182,21 @@ public final class KafkaRelay {
   }
 
   /** Kafka reports a newer relay and an expired transaction alike; the cursor's writer differs. */
-  private boolean isSuperseded(CursorLog cursors, String consumerUuid) throws RelayException {
+  private boolean isSuperseded(CursorLog cursors, String consumerUuid, Topics.Ids topicIds)
+      throws RelayException {
+    // All records of a recreated cursor topic are newer than the session record.
+    long startOffset = topicIds.cursorTopicId().equals(sessionCursorTopicId) ? sessionOffset : 0;
     return sessionOffset != CursorLog.NO_OFFSET
-        && cursors.hasNewerOwner(CursorRecord.of(consumerUuid, relayId, null), sessionOffset);
+        && cursors.hasNewerOwner(CursorRecord.of(consumerUuid, relayId, null), startOffset);
   }
 
   /** Returns the cluster's refusal, which a newer relay can cause by releasing history. */
-  private ApiException runSession(KafkaConnection kafka, CursorLog cursors, String consumerUuid)
+  private ApiException runSession(
+      KafkaConnection kafka, Topics.Ids topicIds, CursorLog cursors, String consumerUuid)
       throws IOException, InterruptedException {
     Topics topics = kafka.getTopics();
-    isTopicNew |= topics.prepareTopics();
     // A reassignment adds replicas temporarily, which must not stop a running relay.
-    if (!hasClaimedCursor) {
+    if (!topicIds.cursorTopicId().equals(claimedCursorTopicId)) {
       topics.checkCursorReplication();
     }
     for (String topic : List.of(config.topic(), config.getCursorTopic())) {
@@ -178,8 +209,9 @@ public final class KafkaRelay {
     try {
       producer.initTransactions();
       SessionProducer session = new SessionProducer(producer, config, kafka.getTransactions());
-      TransactionalStore store = openStore(kafka, session, cursors, consumerUuid, maxMessageBytes);
-      hasClaimedCursor = true;
+      TransactionalStore store =
+          openStore(kafka, topicIds, session, cursors, consumerUuid, maxMessageBytes);
+      claimedCursorTopicId = topicIds.cursorTopicId();
       isTopicNew = false;
       LOGGER.info("relaying consumer [{}] to topic [{}]", consumer.getName(), config.topic());
       new FeedProcessor(
@@ -210,24 +242,29 @@ public final class KafkaRelay {
   /** Rewrites the cursor under this relay's id, together with the events that Kafka discarded. */
   private TransactionalStore openStore(
       KafkaConnection kafka,
+      Topics.Ids topicIds,
       SessionProducer producer,
       CursorLog cursors,
       String consumerUuid,
       int maxMessageBytes)
       throws IOException, InterruptedException {
     Topics topics = kafka.getTopics();
-    String topicId = topics.fetchTopicId();
     SessionRecovery recovery =
-        new SessionRecovery(kafka, config.topic(), topicId, cursors, producer);
+        new SessionRecovery(kafka, config.topic(), topicIds.eventTopicId(), cursors, producer);
     runStartTransaction(
         () ->
             sessionOffset =
                 recovery.commitSessionRecord(CursorRecord.of(consumerUuid, relayId, null)));
+    sessionCursorTopicId = topicIds.cursorTopicId();
     CommitRecovery.State state = recovery.recoverState(sessionOffset);
+    if (state.isTopicReplaced()) {
+      topics.checkReplacedEventTopic();
+    }
     CursorRecord cursor = findStartCursor(recovery, state.cursor(), consumerUuid);
     int partitionCount = selectPartitionCount(topics, state.partitionCount());
     PageWriter writer =
-        new PageWriter(producer, cursors, topics, topicId, partitionCount, state.cursorOffset());
+        new PageWriter(
+            producer, cursors, topics, topicIds, commitLock, partitionCount, state.cursorOffset());
     runStartTransaction(() -> recovery.abortOpenTransactions(writer, cursor, state));
 
     FeedConsumer retryingConsumer =
@@ -308,7 +345,8 @@ public final class KafkaRelay {
       return CursorRecord.of(
           stored.cursor() == null ? consumerUuid : stored.consumerUuid(), relayId, stored.cursor());
     }
-    if (consumerUuid.equals(config.acceptedConsumerUuid())
+    // The option is no consent to the loss of a cursor that this relay has written.
+    if ((claimedCursorTopicId.isEmpty() && consumerUuid.equals(config.acceptedConsumerUuid()))
         || (stored == null && (isTopicNew || !recovery.hasRecords()))) {
       return CursorRecord.of(consumerUuid, relayId, null);
     }

@@ -2,6 +2,7 @@ package io.cedarline.relay;
 
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -16,21 +17,25 @@ final class PageWriter {
   private final SessionProducer producer;
   private final CursorLog cursors;
   private final Topics topics;
-  private final String topicId;
+  private final Topics.Ids topicIds;
+  private final Lock commitLock;
   private final int partitionCount;
   private long cursorOffset;
 
+  /** {@code commitLock} is held from each commit until its markers are recorded. */
   PageWriter(
       SessionProducer producer,
       CursorLog cursors,
       Topics topics,
-      String topicId,
+      Topics.Ids topicIds,
+      Lock commitLock,
       int partitionCount,
       long cursorOffset) {
     this.producer = producer;
     this.cursors = cursors;
     this.topics = topics;
-    this.topicId = topicId;
+    this.topicIds = topicIds;
+    this.commitLock = commitLock;
     this.partitionCount = partitionCount;
     this.cursorOffset = cursorOffset;
   }
@@ -42,12 +47,8 @@ final class PageWriter {
       @Nullable PageReference page)
       throws InterruptedException {
     beginTransaction(cursor);
-    EventOffsets offsets = EventOffsets.of(topicId, producer.writeRecords(events), page);
-    // A producer follows the name to a new topic, whose offsets must not be stored under this id.
-    if (!events.isEmpty() && !topics.fetchTopicId().equals(topicId)) {
-      throw new KafkaException("the topic with id [" + topicId + "] was deleted and created again");
-    }
-    commitTransaction(cursor, offsets);
+    commitTransaction(
+        cursor, EventOffsets.of(topicIds.eventTopicId(), producer.writeRecords(events), page));
   }
 
   /** Commits {@code offsets} without writing to the event topic. */
@@ -66,7 +67,23 @@ final class PageWriter {
 
   private void commitTransaction(CursorRecord cursor, EventOffsets offsets)
       throws InterruptedException {
+    // A producer follows the name to a new topic, which has other offsets and unchecked settings.
+    Topics.Ids currentIds = topics.fetchIds();
+    if (!currentIds.equals(topicIds)) {
+      throw new KafkaException(
+          "a topic was deleted and created again: " + topicIds + " changed to " + currentIds);
+    }
     producer.writeRecord(cursors.createOffsetsRecord(offsets));
+    commitLock.lockInterruptibly();
+    try {
+      commitAndRecordMarkers(cursor, offsets);
+    } finally {
+      commitLock.unlock();
+    }
+  }
+
+  private void commitAndRecordMarkers(CursorRecord cursor, EventOffsets offsets)
+      throws InterruptedException {
     Set<TopicPartition> unmarkedPartitions = producer.commitTransaction();
     if (unmarkedPartitions.contains(cursors.getPartition())) {
       cursors.writeConfirmation(cursorOffset, cursor, partitionCount, offsets);

@@ -1,5 +1,7 @@
 package io.cedarline.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -33,6 +36,9 @@ final class Topics {
   private static final int CURSOR_SEGMENT_BYTES = 16 << 20;
 
   private static final int PREFERRED_REPLICA_COUNT = 3;
+
+  /** Kafka assigns a new id to a topic that is deleted and created again. */
+  record Ids(String eventTopicId, String cursorTopicId) {}
 
   private record Replication(int replicaCount, int minInSyncCount) {
     boolean isAtLeast(Replication other) {
@@ -99,6 +105,25 @@ final class Topics {
                   + " and keep the events; raise the former with kafka-reassign-partitions"
                   + " and kafka-configs")
               .formatted(config.getCursorTopic(), actual, config.topic(), required));
+    }
+  }
+
+  /**
+   * Checks the successor of a deleted event topic, which any client's request can have created with
+   * the brokers' defaults. The cursor topic still has the deleted topic's replication.
+   */
+  void checkReplacedEventTopic() throws RelayException, InterruptedException {
+    Replication required = fetchReplication(config.getCursorTopic());
+    Replication actual = fetchReplication(config.topic());
+    if (!actual.isAtLeast(required)
+        && fetchSettings(config.topic()).entries().stream()
+            .noneMatch(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)) {
+      throw new RelayException(
+          ("topic [%s] was deleted, and now has the brokers' defaults, with %s, as from"
+                  + " [auto.create.topics.enable], but topic [%s] has %s. Delete it and start the"
+                  + " relay with --partitions, or raise its replication. To keep it unchanged, set"
+                  + " its [min.insync.replicas] with kafka-configs")
+              .formatted(config.topic(), actual, config.getCursorTopic(), required));
     }
   }
 
@@ -175,8 +200,13 @@ final class Topics {
     return describeTopic(topic).partitions();
   }
 
-  String fetchTopicId() throws InterruptedException {
-    return describeTopic(config.topic()).topicId().toString();
+  Ids fetchIds() throws InterruptedException {
+    Map<String, TopicDescription> descriptions =
+        await(
+            admin.describeTopics(List.of(config.topic(), config.getCursorTopic())).allTopicNames());
+    return new Ids(
+        requireNonNull(descriptions.get(config.topic())).topicId().toString(),
+        requireNonNull(descriptions.get(config.getCursorTopic())).topicId().toString());
   }
 
   private TopicDescription describeTopic(String topic) throws InterruptedException {
@@ -184,10 +214,14 @@ final class Topics {
   }
 
   private String fetchSetting(String topic, String name) throws InterruptedException {
+    return fetchSettings(topic).get(name).value();
+  }
+
+  private Config fetchSettings(String topic) throws InterruptedException {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try {
       Map<ConfigResource, Config> settings = await(admin.describeConfigs(List.of(resource)).all());
-      return settings.values().iterator().next().get(name).value();
+      return settings.values().iterator().next();
     } catch (TopicAuthorizationException _) {
       throw new TopicAuthorizationException(
           "the relay needs the [DescribeConfigs] permission for topic [" + topic + "]");

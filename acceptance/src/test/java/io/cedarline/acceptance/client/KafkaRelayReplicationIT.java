@@ -4,12 +4,17 @@ import static io.cedarline.acceptance.client.RelayFixture.assertExit;
 import static io.cedarline.acceptance.client.RelayFixture.awaitSession;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.config.ConfigResource;
@@ -58,6 +63,58 @@ class KafkaRelayReplicationIT {
       awaitSession(fixture.startRelay(), 1);
       assertReplication("existing.cursors", 2, "1");
     }
+  }
+
+  @Test
+  void refusesAReplacedTopicWithFewerReplicasUntilItIsConfigured() throws Exception {
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "replaced")) {
+      CommandProcess relay = awaitSession(fixture.startRelay("--partitions=1"), 1);
+      recreateTopicWithDefaults("replaced");
+      EditLoad.Edit edit = fixture.writeEdit(1);
+      assertExit(relay, 1, "now has the brokers' defaults, with replication factor 1");
+      assertExit(fixture.startRelay("--partitions=1"), 1, "now has the brokers' defaults");
+
+      AlterConfigOp setting =
+          new AlterConfigOp(new ConfigEntry("min.insync.replicas", "1"), AlterConfigOp.OpType.SET);
+      ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "replaced");
+      broker.getAdmin().incrementalAlterConfigs(Map.of(topic, List.of(setting))).all().get();
+      awaitSession(fixture.startRelay(), 1);
+      fixture.checkTopic(List.of(edit));
+    }
+  }
+
+  @Test
+  void commitsNothingToAReplacedCursorTopic() throws Exception {
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "uncompacted")) {
+      CommandProcess relay = awaitSession(fixture.startRelay("--partitions=1"), 1);
+      recreateTopicWithDefaults("uncompacted.cursors");
+      fixture.writeEdit(1);
+      assertExit(relay, 1, "[cleanup.policy] of topic [uncompacted.cursors] is [delete]");
+      assertThat(broker.readTopic("uncompacted", "read_committed")).isEmpty();
+    }
+  }
+
+  @Test
+  void exitsOnceTheCursorTopicIsDeleted() throws Exception {
+    Path properties =
+        Files.writeString(
+            directory.resolve("kafka.properties"),
+            "max.block.ms=5000\nrequest.timeout.ms=5000\ndelivery.timeout.ms=6000\n");
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "deleted")) {
+      CommandProcess relay = fixture.startRelay("--partitions=1", "--kafka-config=" + properties);
+      awaitSession(relay, 1);
+      fixture.checkTopic(List.of(fixture.writeEdit(1)));
+      broker.getAdmin().deleteTopics(List.of("deleted.cursors")).all().get();
+      fixture.writeEdit(2);
+      assertExit(relay, 1, "--accept-consumer");
+    }
+  }
+
+  /** The result equals a topic that {@code auto.create.topics.enable} creates. */
+  private static void recreateTopicWithDefaults(String name) throws Exception {
+    broker.getAdmin().deleteTopics(List.of(name)).all().get();
+    NewTopic topic = new NewTopic(name, Optional.empty(), Optional.empty());
+    broker.getAdmin().createTopics(List.of(topic)).all().get();
   }
 
   private static void assertReplication(String topic, int replicaCount, String minInSyncCount)

@@ -68,6 +68,32 @@ class KafkaStaleRequestIT {
   }
 
   @Test
+  void sigtermDuringADelayedCommitLeavesAConfirmedPage() throws Exception {
+    KafkaProxy proxy = broker.getProxy();
+    try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "stopped")) {
+      fixture.createTopics(1, 1);
+      CommandProcess relay = awaitSession(fixture.startRelay(), 1);
+      fixture.checkTopic(List.of(fixture.writeEdit(1)));
+      proxy.setInterceptor(
+          ApiKeys.END_TXN,
+          request -> {
+            proxy.removeInterceptors();
+            relay.process().destroy();
+            Thread.sleep(500);
+            return request;
+          });
+      fixture.writeEdit(2);
+      relay.awaitExit();
+      Polling.waitUntil("the page is committed", () -> !broker.hasOpenTransaction("stopped"));
+      assertThat(broker.readTopic("stopped", "read_committed")).hasSize(2);
+
+      broker.deleteRecords("stopped");
+      awaitSession(fixture.startRelay(), 1);
+      fixture.checkTopic(List.of(fixture.writeEdit(3)));
+    }
+  }
+
+  @Test
   void anOldEndOffsetOfTheCursorTopicDoesNotHideTheCursor() throws Exception {
     try (RelayFixture fixture = new RelayFixture(cluster, broker, directory, "stale")) {
       fixture.createTopics(1, 1);

@@ -126,9 +126,11 @@ public final class KafkaRelayCommand implements Callable<Integer> {
     FeedConsumer feed =
         new FeedConsumer(client, RetryPolicy.withTimeout(CONNECT_TIMEOUT), consumer);
     PrintWriter errorOutput = command.commandLine().getErr();
-    CountDownLatch stopped = interruptOnExit();
+    CountDownLatch stopped = new CountDownLatch(1);
     try (ProgressBar progress = new ProgressBar(errorOutput, "Relayed events", 0)) {
-      new KafkaRelay(feed, config, progress::advance).run();
+      KafkaRelay relay = new KafkaRelay(feed, config, progress::advance);
+      interruptOnExit(relay, stopped);
+      relay.run();
     } catch (InterruptedException _) {
       return ExitCode.OK;
     } finally {
@@ -140,17 +142,15 @@ public final class KafkaRelayCommand implements Callable<Integer> {
   }
 
   /** Lets SIGTERM abort an open transaction, which would block the topic's readers. */
-  private static CountDownLatch interruptOnExit() {
+  private static void interruptOnExit(KafkaRelay relay, CountDownLatch stopped) {
     Thread relayThread = Thread.currentThread();
-    CountDownLatch stopped = new CountDownLatch(1);
     Foreground.closeOnExit(
         () -> {
           if (stopped.getCount() > 0) {
-            relayThread.interrupt();
+            relay.interruptBetweenCommits(relayThread, SHUTDOWN_TIMEOUT);
             stopped.await(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
           }
         });
-    return stopped;
   }
 
   private Map<String, String> readKafkaProperties() throws IOException {
