@@ -65,3 +65,4 @@
 | `console.test.js` | The five tests of known issues are ordinary tests. | Their assertions are equal or stricter. |
 | `disputed_clock_deletes_live_documents_by_query.py`, against the tester's original | The case `outage` also accepts a 503 while only two disagreeing clocks run. It then starts the third node, and requires the 200. | No node can know the time then (core-98). The check that no live document is deleted covers both requests. |
 | `FilterTimeoutTest.filterPathStopsAfterItsClientHasLeft`, `filter_path_holds_http_workers.py`, `awaited_filter_path_holds_http_workers.py` | Use the patterns `**.x*N` instead of `**.xN`. The scripts send 9,000 ids instead of 3,000. | The former patterns are fast now (limits-20), and the new ones cost about half as much as those did. The limits and assertions are unchanged, and a new test covers `**.xN`. |
+| `CommitRecoveryIT`, `SimulatedSink`, `ScriptedNode` | The first follows new signatures, and the others have new options that are off by default. | No assertion, limit or seed changed. |

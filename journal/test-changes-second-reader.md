@@ -100,7 +100,8 @@ test stale jars. If Maven fails, the reproductions' output is not printed, and r
 
 `FilterTimeoutTest` and the two scripts `*filter_path_holds_http_workers.py` have another workload, `**.x*N` instead of `**.xN`, and the scripts have 9,000 ids instead of 3,000.
 That is as strict: the former patterns are fast now and would trigger nothing, a new test covers them, and the limits and assertions are unchanged.
-The other changes up to 3f0c397a only add cases, or extend the set-up of `LoadMappingsTest`, `MockCluster` and `ByQueryRestoreTest`.
+The other changes up to fc945449 add cases, follow new signatures (`ByQueryRestoreTest`, `CommitRecoveryIT`, `RecordBoundariesTest`), or add set-up options whose defaults
+are the former behaviour (`LoadMappingsTest`, `MockCluster`, `MixedPlacementTest`, `ScriptedNode`, `SimulatedSink`).
 
 The new `disputed_clock_deletes_live_documents_by_query.py` rightly accepts
 a 503 while two clocks disagree. Its control accepted that too, although the clocks agree. The control requires the 200 again; it was run, and passes.
