@@ -1,8 +1,8 @@
-# core-124: three clocks decide `now` for a cluster of any size (open)
+# core-124: three clocks decide `now` for a cluster of any size
 
 A model tester found it on seven real nodes. Three clocks stepped two days ahead, and a `_delete_by_query` for `expires < now` deleted 60 of 60 live documents.
 
-The cause: `ClusterClock.selectPeers` takes the first four live nodes, so three of them overrule every other clock. No fix was built; these were only considered:
+The cause: `ClusterClock.selectPeers` takes the first four live nodes, so three of them overrule every other clock. These options were considered, but not built:
 
 | Option | Objection |
 |---|---|
@@ -10,4 +10,7 @@ The cause: `ClusterClock.selectPeers` takes the first four live nodes, so three 
 | Refuse only if its own wall clock is overruled too | A request to one of the three wrong nodes still deletes. |
 | Always compare with all nodes | Stopped nodes would count against the majority, and a dispute would cost a request between each pair of nodes every 500 ms. |
 
-The likeliest fix is one reading of all live nodes' clocks for each task that uses `now`.
+The fix: beyond five nodes, a task that uses `now` reads all nodes' clocks once, and gets a 503 unless most of those that answer share the sample's time. It costs one request to each node.
+It does not take the larger majority's time instead, because the node dates the task's keys by the sample. Other stored times still follow the sample.
+
+`ByQueryTimeTest.sampledMinorityOfClocksDecidesNoQueryWithNow` fails without the fix. The script is `clocks/minority_of_clocks_decides_now.py`.

@@ -10,11 +10,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
+import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Neither a wrong clock nor the passing of time changes what a by-query task does. */
@@ -93,6 +95,30 @@ class ByQueryTimeTest {
 
     stoppedNode.start();
     fixture.cluster.awaitAllNodes();
+    assertThat(fixture.finishTask(fixture.startTask(expired)).changedCount()).isEqualTo(6);
+  }
+
+  @Test
+  void sampledMinorityOfClocksDecidesNoQueryWithNow() {
+    ByQueryFixture fixture = createFixture(7, "24h");
+    fixture.key = null;
+    String expired = "{'range':{'ends_at':{'lt':'now'}}}";
+    List<NodeId> sampledIds =
+        List.copyOf(fixture.cluster.getState().nodes().keySet()).subList(0, 3);
+    List<SimulatedNode> fastNodes =
+        fixture.cluster.getNodes().stream()
+            .filter(node -> sampledIds.contains(node.getId()))
+            .toList();
+    fastNodes.forEach(node -> node.getRuntime().shiftWallClock(Duration.ofDays(2)));
+    fixture.cluster.runFor(Duration.ofMinutes(2));
+
+    assertThatThrownBy(() -> fixture.submitTask(expired))
+        .hasMessageContaining("no majority of the nodes agrees on the time");
+
+    fastNodes.forEach(node -> node.getRuntime().shiftWallClock(Duration.ofDays(-2)));
+    fixture.cluster.runFor(Duration.ofMinutes(2));
+    fixture.cluster.getNode(6).kill();
+    fixture.cluster.runFor(Duration.ofSeconds(15));
     assertThat(fixture.finishTask(fixture.startTask(expired)).changedCount()).isEqualTo(6);
   }
 

@@ -6,6 +6,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Transport;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +99,52 @@ public final class ClusterClock implements Clock {
   /** Completes with the time, or fails with a 503 if no majority has agreed on it. */
   public CompletableFuture<Long> readAgreedMillis() {
     // A comparison in progress may have begun while the peers were unreachable.
-    return readAgreedMillis(2);
+    return readAgreedMillis(2).thenCompose(this::confirmWithAllNodes);
+  }
+
+  /** The sample can be a minority of the nodes, so most of all that answer must share the time. */
+  private CompletableFuture<Long> confirmWithAllNodes(long epochMillis) {
+    List<NodeId> nodes = listNodes();
+    if (nodes.size() <= MAX_SAMPLE_COUNT) {
+      return CompletableFuture.completedFuture(epochMillis);
+    }
+    long origin = epochMillis - getMonotonicMillis();
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    AtomicInteger agreementCount = new AtomicInteger();
+    AtomicInteger answerCount = new AtomicInteger();
+    List<CompletableFuture<Void>> readings = new ArrayList<>();
+    for (NodeId node : nodes) {
+      readings.add(
+          transport
+              .request(node, MajorityClock.READ_CLOCK, Empty.INSTANCE, MajorityClock.TIMEOUT)
+              .thenAccept(
+                  nodeMillis -> {
+                    answerCount.incrementAndGet();
+                    if (isWithinTolerance(origin, nodeMillis - getMonotonicMillis())
+                        && agreementCount.incrementAndGet() > nodes.size() / 2) {
+                      result.complete(epochMillis);
+                    }
+                  })
+              .exceptionally(_ -> null));
+    }
+    CompletableFuture<Void> _ =
+        Futures.collectAll(readings)
+            .thenRun(
+                () -> {
+                  if (agreementCount.get() > answerCount.get() / 2) {
+                    result.complete(epochMillis);
+                  } else {
+                    result.completeExceptionally(createDisagreementError());
+                  }
+                });
+    return result;
+  }
+
+  private static CedarlineException createDisagreementError() {
+    return new CedarlineException(
+        ErrorType.NO_QUORUM,
+        "no majority of the nodes agrees on the time, so [now] is unknown; correct the"
+            + " clocks, start the stopped nodes, or use an absolute date");
   }
 
   private CompletableFuture<Long> readAgreedMillis(int maxComparisonCount) {
@@ -106,11 +153,7 @@ public final class ClusterClock implements Clock {
       return CompletableFuture.completedFuture(epochMillis);
     }
     if (maxComparisonCount == 0) {
-      return CompletableFuture.failedFuture(
-          new CedarlineException(
-              ErrorType.NO_QUORUM,
-              "no majority of the nodes agrees on the time, so [now] is unknown; correct the"
-                  + " clocks, start the stopped nodes, or use an absolute date"));
+      return CompletableFuture.failedFuture(createDisagreementError());
     }
     checkWallClock();
     return awaitComparison().thenCompose(_ -> readAgreedMillis(maxComparisonCount - 1));
