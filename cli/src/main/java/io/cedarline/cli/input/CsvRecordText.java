@@ -4,12 +4,16 @@ import io.cedarline.cli.input.CsvReader.Cells;
 import java.util.SortedMap;
 import org.apache.commons.csv.CSVFormat;
 
-/** The text of a CSV record. {@code columnIndices} has the index of each column by its name. */
-record CsvRecordText(CSVFormat format, SortedMap<String, Integer> columnIndices, Cells cells)
+/**
+ * The text of a CSV record. {@code columnIndices} has the index of each column by its name, and
+ * {@code suffix} fills an empty last cell when the record is written.
+ */
+record CsvRecordText(
+    CSVFormat format, SortedMap<String, Integer> columnIndices, Cells cells, String suffix)
     implements RecordText {
   @Override
   public String formatRecord() {
-    return format.format(cells.rawRecord().stream().toArray()) + "\n";
+    return format.format(cells.rawRecord().stream().toArray()) + suffix + "\n";
   }
 
   @Override

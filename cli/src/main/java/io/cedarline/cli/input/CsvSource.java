@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -20,6 +21,13 @@ import org.jspecify.annotations.Nullable;
 /** A CSV file whose first record names the columns. Each further record is one document. */
 final class CsvSource implements RowSource {
   private static final int NO_COLUMN = -1;
+
+  /** With fewer rows than this for each shorter one, their surplus delimiters are no format. */
+  private static final int ROWS_PER_SHORTER_ROW = 10;
+
+  /** Keeps a shifted row recognizable in a file that has no regular row. */
+  private static final String SURPLUS_CELL = "(surplus cell)";
+
   private static final String HEADER_ADVICE =
       "if the column names are on a later line, pass --skip-lines; otherwise correct the header, or"
           + " pass --delimiter";
@@ -34,8 +42,13 @@ final class CsvSource implements RowSource {
   private List<ColumnProfile> profiles = List.of();
   private PlaceholderIds placeholderIds = new PlaceholderIds();
   private Cells lastRecord;
+  private long fitCount;
+  private long misfitCount;
+  private @Nullable Cells firstMisfit;
 
-  /** The fewest cells that a row has, but at least the header's. A longer row is shifted. */
+  /**
+   * The cells of a row in the file's format, but at least the header's. A longer row is shifted.
+   */
   private int maxCellCount = Integer.MAX_VALUE;
 
   /** Scans the file. */
@@ -82,37 +95,37 @@ final class CsvSource implements RowSource {
   private void resetProfiles() {
     profiles = header.values().stream().map(name -> new ColumnProfile(name, options)).toList();
     placeholderIds = new PlaceholderIds();
+    fitCount = 0;
+    misfitCount = 0;
+    firstMisfit = null;
   }
 
   private void scanRecords(CsvReader reader, Runnable rowListener) throws IOException {
-    long fitCount = 0;
-    long misfitCount = 0;
-    Cells firstFit = null;
-    Cells firstMisfit = null;
+    NavigableMap<Integer, Long> rowCountsByCellCount = new TreeMap<>();
     BackslashEscapes escapes = new BackslashEscapes();
     for (Cells cells = reader.readCells(); cells != null; cells = reader.readCells()) {
       lastRecord = cells;
       escapes.addRecord(cells);
-      if (fitsHeader(cells)) {
-        int cellCount = Math.max(cells.values().size(), header.values().size());
-        if (cellCount < maxCellCount) {
-          // The earlier rows are longer, so their last delimiter is not part of the file's format.
-          maxCellCount = cellCount;
-          misfitCount += fitCount;
-          fitCount = 0;
-          firstMisfit = firstMisfit == null ? firstFit : firstMisfit;
-          firstFit = cells;
-          resetProfiles();
-        }
-        fitCount++;
-        addValues(cells);
-      } else if (misfitCount++ == 0) {
-        firstMisfit = cells;
+      if (addRecord(cells)) {
+        rowCountsByCellCount.merge(
+            Math.max(cells.values().size(), header.values().size()), 1L, Long::sum);
       }
       rowListener.run();
     }
     if (reader.getDelimiter() == '\t') {
       escapes.checkAmbiguity();
+    }
+    long shorterRowCount = 0;
+    for (Map.Entry<Integer, Long> entry : rowCountsByCellCount.entrySet()) {
+      if (entry.getValue() >= shorterRowCount * ROWS_PER_SHORTER_ROW) {
+        maxCellCount = entry.getKey();
+      }
+      shorterRowCount += entry.getValue();
+    }
+    if (rowCountsByCellCount.higherKey(maxCellCount) != null) {
+      // The values of shifted rows must not decide a type.
+      resetProfiles();
+      readRecords(this::addRecord);
     }
     if (firstMisfit != null && misfitCount > fitCount) {
       throw Messages.createFileError(
@@ -127,16 +140,25 @@ final class CsvSource implements RowSource {
     }
   }
 
-  private void addValues(Cells cells) {
+  /** Returns whether {@code cells} fits the header, and only then adds its values. */
+  private boolean addRecord(Cells cells) {
+    if (!fitsHeader(cells)) {
+      if (misfitCount++ == 0) {
+        firstMisfit = cells;
+      }
+      return false;
+    }
+    fitCount++;
     for (int i = 0; i < Math.min(profiles.size(), cells.values().size()); i++) {
       profiles.get(i).addValue(cells.line(), cells.values().get(i));
       if (i == idColumn) {
         placeholderIds.addId(cells.values().get(i));
       }
     }
+    return true;
   }
 
-  /** The header may end in surplus empty cells. A row may, if every row does. */
+  /** The header may end in surplus empty cells. A row may, if nearly every row does. */
   private boolean fitsHeader(Cells cells) {
     return cells.values().size() <= maxCellCount
         && cells.values().stream().skip(header.values().size()).allMatch(String::isEmpty)
@@ -198,7 +220,7 @@ final class CsvSource implements RowSource {
 
   @Override
   public String formatHeader() {
-    String names = new CsvRecordText(format, columnIndices, header).formatRecord();
+    String names = new CsvRecordText(format, columnIndices, header, "").formatRecord();
     char delimiter = format.getDelimiterString().charAt(0);
     return "\n".repeat(options.skippedLineCount)
         + (CsvDelimiters.listCandidates(names).equals(List.of(delimiter))
@@ -209,9 +231,13 @@ final class CsvSource implements RowSource {
 
   @Override
   public void readRows(BiConsumer<Row, RecordText> consumer) throws IOException {
-    readRecords(
-        cells ->
-            consumer.accept(convertRecord(cells), new CsvRecordText(format, columnIndices, cells)));
+    readRecords(cells -> consumer.accept(convertRecord(cells), createText(cells)));
+  }
+
+  private RecordText createText(Cells cells) {
+    boolean needsMarker =
+        cells.values().size() > maxCellCount && cells.values().getLast().isEmpty();
+    return new CsvRecordText(format, columnIndices, cells, needsMarker ? SURPLUS_CELL : "");
   }
 
   @Override

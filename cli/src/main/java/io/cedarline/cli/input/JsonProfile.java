@@ -160,7 +160,7 @@ final class JsonProfile {
       return new FieldDateFormat(mappings.findDateFormat(path));
     }
     return new FieldDateFormat(
-        Stream.of("long", "string")
+        Stream.of("long", "double", "string")
             .map(detectedType -> mappings.predictDefinition(path, detectedType).path("format"))
             .filter(JsonNode::isTextual)
             .map(JsonNode::asText)

@@ -22,7 +22,8 @@ final class ValueHashes {
   private static final Set<String> TEXT_TYPES = Set.of("text", "keyword");
 
   /** The digits of a time after its milliseconds, without trailing zeros. */
-  private static final Pattern SUBMILLISECONDS = Pattern.compile(":\\d\\d[.,]\\d{3}(\\d*[1-9])");
+  private static final Pattern SUBMILLISECONDS =
+      Pattern.compile("(?:\\d{12}[.,]|(?::\\d\\d|\\d{5})[.,]\\d{3})(\\d*[1-9])");
 
   private final FieldMappings mappings;
   private long firstHalf;

@@ -70,6 +70,23 @@ title,sku,price~lamp, red,A,5~b,B,1~c,C,1 | [red, A]
   }
 
   @Test
+  void aFewRowsMayLackTheLastDelimiterOfTheOthers() throws IOException {
+    assertThat(readContent("a,b~" + "1,2,~".repeat(10) + "1,2"))
+        .hasSize(11)
+        .containsOnly("index {} {'a':1,'b':2}");
+  }
+
+  @Test
+  void aShiftedRowIsNotLoadedFromAFileOfItsOwn() throws IOException {
+    RowSource source = scanFile(writeContent("a,b~1,2~1,200,"));
+    List<String> records = new ArrayList<>();
+    source.readRows((_, text) -> records.add(text.formatRecord()));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readContent(source.formatHeader() + records.getLast()))
+        .withMessageContaining("line 2 has 3");
+  }
+
+  @Test
   void theRowsDecideATieBetweenDelimiters() throws IOException {
     assertThat(readContent("a;b, EUR~Lamp;12"))
         .containsExactly("index {} {'a':'Lamp','b, EUR':12}");
