@@ -7,9 +7,9 @@ Found by a model tester of the connectors, on real processes of release 0.4.0.
 - **Cause.** A request to a sink has up to 2 MiB and 20 s, and a read up to 4 MiB and 15 s. After a timeout, `ConsumerPublisher` and
   `FeedConsumer` repeated the same size.
 - **Fix of clients-158.** The timeout of a feed read restarts with each part of the response body. Smaller pages would not help a single large event.
-- **Fix of clients-153.** `RequestSizeLimit` halves the size after a request that failed slowly, down to 64 KiB, and raises it while requests take under 15 s.
+- **Fix of clients-153.** `RequestSizeLimit` halves the size after consecutive requests that failed slowly, down to 64 KiB, and raises it while requests take under 15 s.
   A sender cannot use the same fix as a reader, because socket buffers and proxies accept a body long before the sink has it.
-- **Cost.** A reader stays with a node that sends slowly, and leaves only one that stops. After a sink has hung, a backlog starts with smaller requests,
+- **Cost.** A reader behind a slow link first waits for two timeouts. After a sink has hung, a backlog starts with smaller requests,
   which reach 2 MiB again within about ten.
 - **Limit.** An event is never split, so a sink's link must carry 64 KiB plus the largest event in 20 s.
 - **Tests.** `FeedProcessorTest.readOutlastsTheTimeoutOnlyWhileItsResponseArrives`, `PushDeliveryTest.requestsShrinkUntilABacklogPassesASlowLinkAndGrowAfterwards`,

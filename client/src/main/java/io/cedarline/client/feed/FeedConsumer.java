@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** The requests of one pull consumer. All are idempotent, and retried. It holds no position. */
 public final class FeedConsumer {
   private final ApiClient client;
+  private final ApiClient readClient;
   private final RetryPolicy retryPolicy;
   private final String name;
   private final String path;
 
   public FeedConsumer(ApiClient client, RetryPolicy retryPolicy, String name) {
     this.client = client;
+    readClient = client.withIdleTimeout();
     this.retryPolicy = retryPolicy;
     this.name = name;
     path = "/_feed/" + ApiClient.encodeComponent(name);
@@ -65,9 +67,7 @@ public final class FeedConsumer {
       request.put("cursor", cursor);
     }
     ApiResponse response =
-        client
-            .withIdleTimeout()
-            .sendWithRetries("POST", path + "/_read", request.toString(), retryPolicy);
+        readClient.sendWithRetries("POST", path + "/_read", request.toString(), retryPolicy);
     response.checkSuccess();
     FeedPage page = FeedPageParser.parsePage(cursor, response.body());
     if (!page.unavailableRanges().isEmpty()) {

@@ -28,6 +28,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -50,7 +51,10 @@ public final class ApiClient {
   private final List<URI> urls;
   private final ConnectionSettings settings;
   private final NodeSelector selector;
-  private final boolean restartsTimeoutOnData;
+  private final boolean allowsIdleTimeout;
+
+  /** The timeouts since the last response that arrived within one. */
+  private final AtomicInteger timeoutCount = new AtomicInteger();
 
   public ApiClient(List<URI> urls) {
     this(urls, ConnectionSettings.DEFAULT);
@@ -76,19 +80,20 @@ public final class ApiClient {
     this.urls = urls.stream().distinct().toList();
     this.settings = settings;
     selector = new NodeSelector(this.urls, selection, System::nanoTime);
-    restartsTimeoutOnData = false;
+    allowsIdleTimeout = false;
   }
 
   private ApiClient(ApiClient original) {
     urls = original.urls;
     settings = original.settings;
     selector = original.selector;
-    restartsTimeoutOnData = true;
+    allowsIdleTimeout = true;
   }
 
   /**
    * Returns a client with the same node selection whose timeout restarts with each part of a
-   * response body, so that a large response can pass a slow link.
+   * response body, so that a large response can pass a slow link. It does so only once a second
+   * node, if there is one, has timed out too, and until a response is in time.
    */
   public ApiClient withIdleTimeout() {
     return new ApiClient(this);
@@ -260,6 +265,8 @@ public final class ApiClient {
   /** {@link HttpRequest#timeout} ends with the headers, so it misses a node that stalls later. */
   private ApiResponse exchange(HttpRequest request, long deadlineNanos) throws IOException {
     String description = request.method() + " " + request.uri();
+    boolean restartsTimeoutOnData =
+        allowsIdleTimeout && timeoutCount.get() >= Math.min(2, urls.size());
     AtomicLong currentDeadlineNanos = new AtomicLong(deadlineNanos);
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     Consumer<byte[]> bodyListener =
@@ -280,10 +287,14 @@ public final class ApiClient {
     long timeoutMillis = settings.timeout().toMillis();
     try {
       int status = awaitResult(exchange, currentDeadlineNanos).statusCode();
+      if (deadlineNanos - System.nanoTime() > 0) {
+        timeoutCount.set(0);
+      }
       return new ApiResponse(description, status, body.toByteArray());
     } catch (ExecutionException e) {
       throw classifyFailure(description, Objects.requireNonNull(e.getCause()));
     } catch (TimeoutException e) {
+      timeoutCount.incrementAndGet();
       exchange.cancel(true);
       throw new NoResponseException(
           description + " got no response within " + timeoutMillis + " ms", true, e);

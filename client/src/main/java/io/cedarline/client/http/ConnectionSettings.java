@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * How to reach nodes. Immutable; clients with the same TLS settings share one connection pool.
  *
  * @param timeout the limit for one request to one node, including its response body. For a read of
- *     the feed, it restarts with each part of that body.
+ *     the feed, it restarts with each part of that body once two nodes have timed out.
  */
 public record ConnectionSettings(
     HttpClient httpClient, @Nullable Credentials credentials, Duration timeout) {
