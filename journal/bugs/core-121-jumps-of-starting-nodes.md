@@ -11,4 +11,9 @@ The tests are in `CommonClockStepTest`, and the scripts in `clocks/`. No stored 
 
 The cost of core-121: where nodes have trusted their clocks after a stop of the whole cluster, one stored jump that returns late no longer delays the expiry of a further starting node.
 A node still adopts the single jump if too few other peers answer in the same exchange; health then names the confirmation.
-Below feature level 4 there is no exchange, so the fix of core-122 does not apply.
+
+## Below feature level 4
+
+The exchange first waited for level 4, so an upgraded cluster kept core-91 and core-122 until its operator gave up the rollback. It stores nothing that 0.4.0 reads, so it now runs
+once the cluster state shows that every node supports that level. A node that has just been rolled back answers with an error, which counts as no answer.
+`UpgradedClockStepTest` repeats all cases at level 3, and 7 of 13 fail without the change. While a node of 0.4.0 remains, that node expires by the wrong time in any case.

@@ -175,7 +175,8 @@ public final class ClusterNode {
     clusterClock = new ClusterClock(runtime, transport, this::listNodesLiveFirst);
     confirmedClock =
         new ConfirmedClock(clusterClock, ports.disk(), config.dataDirectory(), shortJobs);
-    clockJumps = new ClockJumpExchange(runtime, transport, clusterClock, confirmedClock);
+    clockJumps =
+        new ClockJumpExchange(transport, clusterClock, confirmedClock, this::canExchangeClockJumps);
     metadataGroup =
         new MetadataGroup(
             runtime,
@@ -419,8 +420,20 @@ public final class ClusterNode {
         .toList();
   }
 
-  /** Call it on a secured node, before {@link #start}. */
-  public void startCredentialErasure(Path metadataDirectory) {
+  /** The exchange stores nothing that a rollback would read, so it needs no raise of the level. */
+  private boolean canExchangeClockJumps() {
+    return ports.runtime().getFeatureLevel().getCommitted() >= FeatureLevel.FOURTH
+        || metadata.getState().nodes().values().stream()
+            .allMatch(
+                node ->
+                    (node.id().equals(ports.transport().getLocalNode())
+                            ? ports.runtime().getFeatureLevel().getSupported()
+                            : node.info().release().levels())
+                        .contains(FeatureLevel.FOURTH));
+  }
+
+  /** Call it before {@link #start}. */
+  public void startCredentialErasure(Path metadataDirectory, boolean isSecured) {
     new CredentialEraser(
             ports.runtime(),
             ports.disk(),
@@ -428,7 +441,7 @@ public final class ClusterNode {
             metadata::getState,
             metadataGroup,
             ports.logStore())
-        .start();
+        .start(isSecured);
   }
 
   public Clock getClusterClock() {

@@ -14,6 +14,7 @@ import io.cedarline.metadata.group.MetadataGroup;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.storage.disk.Disk;
 import io.cedarline.storage.log.LogStore;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -44,6 +45,12 @@ public final class CredentialEraser {
   private final MetadataGroup group;
   private final LogStore logStore;
 
+  /** How many states with possibly plain credentials were seen. {@code this} guards it. */
+  private long exposureCount;
+
+  /** The {@link #exposureCount} at the start of the last erasure. */
+  private long erasedExposureCount;
+
   /** No later entry of the metadata log has a plain credential. */
   private long lastExposedIndex = Long.MAX_VALUE;
 
@@ -64,9 +71,39 @@ public final class CredentialEraser {
     this.logStore = logStore;
   }
 
-  /** Call it while the node still has the state that it stored before this start. */
-  public void start() {
-    runStep(stateSupplier.get());
+  /**
+   * Call it before the replicas open, while the node has the state that it stored before this
+   * start. Without {@code isSecured}, any entry may be plain, so the node only writes the marker.
+   */
+  public void start(boolean isSecured) {
+    if (isSecured) {
+      // A replica that catches up can apply a plain credential and its encryption between steps.
+      group.setStateObserver(this::recordExposure);
+      runStep(stateSupplier.get());
+    } else {
+      createMarker();
+    }
+  }
+
+  private void recordExposure(ClusterState state) {
+    if (state.isFormed() && !isEncrypted(state)) {
+      synchronized (this) {
+        exposureCount++;
+        createMarker();
+      }
+    }
+  }
+
+  /** Blocks only if the marker is missing. A full disk must not stop the node. */
+  private void createMarker() {
+    try {
+      if (!disk.exists(markerPath)) {
+        disk.create(markerPath).close();
+        disk.syncDirectory(directory);
+      }
+    } catch (UncheckedIOException e) {
+      logger.warn("cannot create [{}]: {}", markerPath, e.toString());
+    }
   }
 
   private void runStep(ClusterState state) {
@@ -90,16 +127,16 @@ public final class CredentialEraser {
             .noneMatch(SinkCipher::hasPlainCredentials);
   }
 
-  private CompletableFuture<Void> eraseIfNeeded(ClusterState state) {
-    if (isEncrypted(state)) {
-      return disk.exists(markerPath) ? eraseEarlierStates() : completedFuture(null);
+  private synchronized CompletableFuture<Void> eraseIfNeeded(ClusterState state) {
+    recordExposure(state);
+    if (erasedExposureCount != exposureCount) {
+      createMarker();
+      erasedExposureCount = exposureCount;
+      lastExposedIndex = Long.MAX_VALUE;
     }
-    lastExposedIndex = Long.MAX_VALUE;
-    if (state.isFormed() && !disk.exists(markerPath)) {
-      disk.create(markerPath).close();
-      disk.syncDirectory(directory);
-    }
-    return completedFuture(null);
+    return isEncrypted(state) && disk.exists(markerPath)
+        ? eraseEarlierStates()
+        : completedFuture(null);
   }
 
   private CompletableFuture<Void> eraseEarlierStates() {
@@ -118,10 +155,16 @@ public final class CredentialEraser {
         .thenAcceptAsync(
             isErased -> {
               if (isErased) {
-                disk.delete(markerPath);
-                logger.info("the metadata log and snapshot hold no plain sink credentials");
+                deleteMarker();
               }
             },
             diskExecutor);
+  }
+
+  private synchronized void deleteMarker() {
+    if (erasedExposureCount == exposureCount) {
+      disk.delete(markerPath);
+      logger.info("the metadata log and snapshot hold no plain sink credentials");
+    }
   }
 }

@@ -19,7 +19,7 @@ class CommonClockStepTest {
   private static final Duration STEP = Duration.ofDays(2);
   private static final int DOCUMENT_COUNT = 12;
 
-  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+  private final SimulatedCluster cluster = startCluster();
   private final GuaranteeFixture fixture =
       new GuaranteeFixture(
           cluster,
@@ -27,6 +27,10 @@ class CommonClockStepTest {
           {'settings': {'number_of_shards': 3, 'expiry': {'field': 'due', 'interval': '1s'}},
            'mappings': {'properties': {'due': {'type': 'date'}}}}
           """);
+
+  SimulatedCluster startCluster() {
+    return SimulatedCluster.start(1, 3);
+  }
 
   private void saveDocuments(String prefix, Duration timeToExpiry) {
     long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class MetadataGroup implements StateMachineFactory {
 
   private volatile @Nullable MetadataLeader leader;
   private volatile @Nullable MetadataStateMachine latestReplica;
+  private volatile Consumer<ClusterState> stateObserver = _ -> {};
 
   public MetadataGroup(
       NodeRuntime runtime,
@@ -97,14 +99,26 @@ public final class MetadataGroup implements StateMachineFactory {
   }
 
   /**
-   * Starts a snapshot and the trim of the log, if an open replica's state meets {@code condition}.
-   * Completes with the snapshot's index.
+   * Starts a snapshot and the trim of the log, if an open replica has applied its whole log, and
+   * its state meets {@code condition}. Completes with the snapshot's index.
    */
   public CompletableFuture<OptionalLong> compactLog(Predicate<ClusterState> condition) {
     MetadataStateMachine replica = latestReplica;
     return replica == null
         ? CompletableFuture.completedFuture(OptionalLong.empty())
         : replica.compactLog(condition);
+  }
+
+  /**
+   * Has {@code observer} receive every state of this node's replica, before a snapshot can replace
+   * its log entry. Call it before the replica opens.
+   */
+  public void setStateObserver(Consumer<ClusterState> observer) {
+    stateObserver = observer;
+  }
+
+  void reportState(ClusterState state) {
+    stateObserver.accept(state);
   }
 
   public boolean isLeading() {

@@ -4,6 +4,7 @@ import io.cedarline.metadata.group.MetadataImage.Change;
 import io.cedarline.metadata.group.MetadataImage.Snapshot;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.raft.LogEntry;
+import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.replication.StateMachine;
 import java.nio.file.Path;
@@ -44,6 +45,7 @@ final class MetadataStateMachine implements StateMachine {
     image = snapshot == null ? new MetadataImage() : MetadataImage.restore(snapshot);
     appliedIndex = snapshot == null ? 0 : snapshot.appliedIndex();
     snapshotIndex = appliedIndex;
+    metadataGroup.reportState(image.getState());
   }
 
   @Override
@@ -63,6 +65,7 @@ final class MetadataStateMachine implements StateMachine {
       if (entry.payload() instanceof LogEntry.Command command) {
         Change change = Change.decode(command.bytes());
         image.apply(change);
+        metadataGroup.reportState(image.getState());
         if (leader != null) {
           leader.onApplied(change);
         }
@@ -77,7 +80,11 @@ final class MetadataStateMachine implements StateMachine {
   CompletableFuture<OptionalLong> compactLog(Predicate<ClusterState> condition) {
     return CompletableFuture.supplyAsync(
         () -> {
-          if (closed || !snapshotWrite.isDone() || !condition.test(image.getState())) {
+          ReplicaStatus status = group.getStatus();
+          if (closed
+              || status.lastIndex() > status.appliedIndex()
+              || !snapshotWrite.isDone()
+              || !condition.test(image.getState())) {
             return OptionalLong.empty();
           }
           writeSnapshot();

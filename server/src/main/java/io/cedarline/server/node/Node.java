@@ -128,9 +128,8 @@ public final class Node implements AutoCloseable {
         new ClusterNode(clusterConfig, openPorts(config, runtime, disk, marker, transport));
     Optional.ofNullable(config.clusterUuid()).ifPresent(clusterNode::setClusterUuid);
     transport.verifyIdentities(describeLocalNode(clusterNode, clusterConfig, marker));
-    if (config.security() != null) {
-      clusterNode.startCredentialErasure(clusterConfig.getMetadataDirectory());
-    }
+    clusterNode.startCredentialErasure(
+        clusterConfig.getMetadataDirectory(), config.security() != null);
     ClusterCredentials credentials =
         new ClusterCredentials(clusterNode.getMetadata(), clusterNode.getFences());
     Router router = Routes.createRouter(config, clusterNode, credentials, runtime.getClock());

@@ -10,7 +10,6 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.common.runtime.FeatureLevel;
-import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
 import io.cedarline.common.transport.Transport;
@@ -19,12 +18,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * Makes the nodes' {@link ConfirmedClock}s agree, from feature level 4. A node that starts adopts a
- * jump that it has missed. A node accepts a jump if most of its peers have that time without one,
- * as after the suspension of its machine or a confirmation that it has missed. Thread-safe.
+ * Makes the nodes' {@link ConfirmedClock}s agree, once all support feature level 4. A node that
+ * starts adopts a jump that it has missed. A node accepts a jump if most of its peers have that
+ * time without one, as after the suspension of its machine or a confirmation that it has missed.
+ * Thread-safe.
  */
 public final class ClockJumpExchange {
   /**
@@ -49,7 +50,7 @@ public final class ClockJumpExchange {
   /** How long nodes that start together wait for a further peer, which may know of a jump. */
   private static final Duration STARTUP_WAIT = Duration.ofSeconds(5);
 
-  private final NodeRuntime runtime;
+  private final BooleanSupplier isSupported;
   private final Transport transport;
   private final ClusterClock clock;
   private final ConfirmedClock confirmedClock;
@@ -58,19 +59,19 @@ public final class ClockJumpExchange {
   /** The clock's count of accepted advances when the peers were last asked for jumps, or -1. */
   private volatile int informedAdvanceCount = -1;
 
+  /** {@code isSupported} tells whether every node has the handlers of this exchange. */
   public ClockJumpExchange(
-      NodeRuntime runtime, Transport transport, ClusterClock clock, ConfirmedClock confirmedClock) {
-    this.runtime = runtime;
+      Transport transport,
+      ClusterClock clock,
+      ConfirmedClock confirmedClock,
+      BooleanSupplier isSupported) {
+    this.isSupported = isSupported;
     this.transport = transport;
     this.clock = clock;
     this.confirmedClock = confirmedClock;
     startMillis = clock.getMonotonicMillis();
     transport.register(READ_JUMP, (_, _) -> completedFuture(createReport()));
     transport.register(CONFIRM_CLOCK, (_, _) -> confirmLocalClock());
-  }
-
-  private boolean hasFourthLevel() {
-    return runtime.getFeatureLevel().getCommitted() >= FeatureLevel.FOURTH;
   }
 
   /**
@@ -94,7 +95,7 @@ public final class ClockJumpExchange {
   public OptionalLong findConfirmedMillis() {
     int advanceCount = informedAdvanceCount;
     long confirmedMillis = confirmedClock.getEpochMillis();
-    return isInformedAt(advanceCount) || !hasFourthLevel()
+    return isInformedAt(advanceCount) || !isSupported.getAsBoolean()
         ? OptionalLong.of(confirmedMillis)
         : OptionalLong.empty();
   }
@@ -102,7 +103,7 @@ public final class ClockJumpExchange {
   /** Call once; it reschedules itself. */
   public void exchangePeriodically(EventLoop loop) {
     boolean isDue =
-        hasFourthLevel()
+        isSupported.getAsBoolean()
             && !clock.listNodes().isEmpty()
             && (!isInformedAt(informedAdvanceCount) || confirmedClock.readClock().hasJump());
     CompletableFuture<Void> exchange = isDue ? exchangeReports() : completedFuture(null);
@@ -192,18 +193,18 @@ public final class ClockJumpExchange {
   }
 
   /**
-   * Has every reachable node accept its present time, and fails unless they are a majority. Below
-   * feature level 4, only this node does.
+   * Has every reachable node accept its present time, and fails unless they are a majority. While a
+   * node lacks the exchange, only this node does.
    */
   public CompletableFuture<Void> confirmClocks() {
     List<NodeId> nodes = clock.listNodes();
-    if (!hasFourthLevel()) {
+    if (!isSupported.getAsBoolean()) {
       return nodes.contains(transport.getLocalNode())
           ? confirmLocalClock().thenAccept(_ -> {})
           : failedFuture(
               new CedarlineException(
                   ErrorType.ILLEGAL_ARGUMENT,
-                  "below feature level %d, send this request to each of the nodes %s"
+                  "until every node supports feature level %d, send this request to each of the nodes %s"
                       .formatted(FeatureLevel.FOURTH, nodes)));
     }
     return collectResults(
