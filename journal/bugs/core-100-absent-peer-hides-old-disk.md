@@ -7,3 +7,17 @@ A model tester found it on real processes. After a volume snapshot was restored 
 - **Test:** `OldDiskTest.peerThatWasAbsentDoesNotHideASnapshot`, and `identity/absent_peer_hides_old_disk.py`.
 - **Cost:** one more handshake after a reboot that a peer has missed.
 - **Limit:** if the only informed peer stays away until the others have confirmed the sole voters, no running node can know of the later run.
+
+## If the informed peer returns late
+
+Still open. `identity/late_peer_cannot_reveal_old_disk.py` shows it on five nodes: 10 of 18 acknowledged writes got 404. It needs a run that no metadata voter which is now running has seen.
+
+Until that peer returns, every running node has the same files as after a plain reboot beside a dead node. So any fix must also stop the sole voters in that ordinary case:
+
+| Option, on paper | Defect |
+|---|---|
+| Confirm a sole voter only once every other node has answered | With one dead node anywhere, each reboot stalls that node's shards until `trust-disk`. |
+| Let a run lead only once the metadata group has stored it | A restart without a metadata majority stops those shards, against P5. |
+| Stop the shards when the peer returns | They have taken new writes by then, and no disk has the lost ones. |
+
+None covers a snapshot from the node's last run, which no peer can tell from the current disk (J9). The writes had one replica, and the restore of the snapshot overwrote it.

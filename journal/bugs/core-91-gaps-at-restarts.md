@@ -13,3 +13,17 @@ The longer exemption cannot expire anything early: it needs a wall clock that ne
 
 The tests are in `CommonClockStepTest`, and the scripts in `clocks/`. The cost: a restart of a majority with fast clocks beside one running node now needs a confirmation or a correction.
 After a stop of all nodes during a jump, no process has measured the stop, so a corrected jump still needs a confirmation.
+
+## core-95 after a stop of all nodes
+
+Still open, and shown by `clocks/corrected_jump_outlasts_full_stop.py`. It deletes nothing early: expiry is late by the length of the stop, and health names the confirmation.
+
+The first start finds the stored time `C` and a wall clock `C + d`. A stop of `d` with corrected clocks leaves the same files and clocks as a stop of one second with clocks that are still `d` ahead.
+The first needs no delay, and the second needs one of `d`.
+
+| Option, on paper | Defect |
+|---|---|
+| Store the wall clock too, and trust it if it went back during the stop | A correction from two days ahead to one day ahead deletes a day's live documents. |
+| Store the size of the jump, and end the delay when the clock steps back by that size | Misses the usual procedure, a correction during the stop, and accepts a second jump during it. |
+
+Both would replace a delay that one request ends by a possible loss, on clocks that are known to be wrong.

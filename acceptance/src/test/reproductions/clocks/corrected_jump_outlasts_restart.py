@@ -7,17 +7,12 @@ FAKETIME_LIBRARY is the path of libfaketime.so.1. --control omits the restarts.
 
 import time
 
-from history_support import FaultCluster, start_with_faketime, try_request
+from history_support import FaultCluster, list_expiry_delays, start_with_faketime
 
 from cluster import CONTROL, run_reproduction, send_checked, wait_until
 
 SETTINGS = {"expiry.field": "expires", "expiry.interval": "1s"}
 MAPPINGS = {"properties": {"expires": {"type": "date"}}}
-
-
-def list_delays(url):
-    problems = try_request(url, "GET", "/_cluster/health")[1].get("problems", [])
-    return [problem.split(",")[0] for problem in problems if "delays expiry" in problem]
 
 
 def main():
@@ -27,18 +22,18 @@ def main():
         send_checked(url, "PUT", "/listings", {"settings": SETTINGS, "mappings": MAPPINGS})
         for node in cluster.nodes:
             cluster.set_clock_offset(node, 2 * 86400)
-        wait_until(lambda: len(list_delays(url)) == 3, 30, "report of the jump")
+        wait_until(lambda: len(list_expiry_delays(url)) == 3, 30, "report of the jump")
         time.sleep(12)
         for node in [] if CONTROL else cluster.nodes:
             cluster.kill(node)
             cluster.restart(node)
-            wait_until(lambda node=node: len(list_delays(node["url"])) == 3, 60, "restart")
+            wait_until(lambda node=node: len(list_expiry_delays(node["url"])) == 3, 60, "restart")
         for node in cluster.nodes:
             cluster.set_clock_offset(node, 0)
         try:
             wait_until(cluster.is_green, 20, "green health")
         except TimeoutError:
-            return f"20 s after the correction of all clocks, health says {list_delays(url)}"
+            return f"20 s after the correction of all clocks, health says {list_expiry_delays(url)}"
         return None
 
 

@@ -10,17 +10,19 @@ import os
 import shutil
 import time
 
-from operations_support import Deployment, call_api, call_checked, get_health, wait_for_green
+from operations_support import (
+    Deployment,
+    call_api,
+    call_checked,
+    copy_volume_file,
+    get_health,
+    wait_for_green,
+)
 from placement_support import list_replicas
 
 from cluster import CONTROL, run_reproduction, wait_until
 
 WRITE_COUNT = 30
-
-
-def copy_volume_file(source, destination):
-    """A volume snapshot keeps each file's identity, which only the empty fingerprint file shows."""
-    (os.link if source.endswith(".fingerprint") else shutil.copy2)(source, destination)
 
 
 def main():

@@ -174,5 +174,10 @@ def start_with_faketime(cluster: FaultCluster):
     cluster.wait_for_green()
 
 
+def list_expiry_delays(url):
+    problems = try_request(url, "GET", "/_cluster/health")[1].get("problems", [])
+    return [problem.split(",")[0] for problem in problems if "delays expiry" in problem]
+
+
 def get_epoch_millis():
     return time.time_ns() // 1_000_000

@@ -44,6 +44,11 @@ def trust_copied_disk(node):
     return status
 
 
+def copy_volume_file(source, destination):
+    """A volume snapshot keeps each file's identity, which only the empty fingerprint file shows."""
+    (os.link if source.endswith(".fingerprint") else shutil.copy2)(source, destination)
+
+
 def write_documents(url, index_name, documents, batch_size=2000):
     """Indexes the (id, source) pairs of documents."""
     documents = list(documents)
