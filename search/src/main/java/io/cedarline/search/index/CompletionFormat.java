@@ -1,13 +1,21 @@
 package io.cedarline.search.index;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.codecs.NormsProducer;
 import org.apache.lucene.index.Fields;
+import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentInfo;
+import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.search.suggest.document.Completion104PostingsFormat;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
 
 /**
  * Lucene's format of completions, which also records the size of a segment's FSTs in an attribute.
@@ -20,6 +28,20 @@ final class CompletionFormat extends Completion104PostingsFormat {
   /** Returns 0 if {@code segment} has no completions, or was written by release 0.4.0. */
   static long getFstBytes(SegmentInfo segment) {
     return Long.parseLong(segment.getAttributes().getOrDefault(FST_BYTES_KEY, "0"));
+  }
+
+  /** Reads the files of the FSTs whole, which Lucene's {@code checkIntegrity} leaves out. */
+  static void verifyFstFiles(LeafReader segment) throws IOException {
+    SegmentInfo info = ((SegmentReader) FilterLeafReader.unwrap(segment)).getSegmentInfo().info;
+    for (String name : info.files()) {
+      if (IndexFileNames.matchesExtension(name, FST_EXTENSION)) {
+        try (IndexInput input = info.dir.openInput(name, IOContext.READONCE)) {
+          CodecUtil.checksumEntireFile(input);
+        } catch (AlreadyClosedException | NoSuchFileException _) {
+          // The reader has outlived its index, so there is nothing to rebuild.
+        }
+      }
+    }
   }
 
   @Override

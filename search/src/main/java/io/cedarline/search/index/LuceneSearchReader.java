@@ -132,6 +132,7 @@ record LuceneSearchReader(SearchIndexId id, IndexReader reader, @Nullable String
   public void verifyChecksums() {
     for (LeafReaderContext leaf : reader.leaves()) {
       LuceneCalls.run(id, leaf.reader()::checkIntegrity);
+      LuceneCalls.run(id, () -> CompletionFormat.verifyFstFiles(leaf.reader()));
     }
   }
 
