@@ -16,6 +16,7 @@ import io.cedarline.distributedsearch.SearchMessages.FetchRequest;
 import io.cedarline.distributedsearch.SearchMessages.QueryRequest;
 import io.cedarline.distributedsearch.SearchMessages.QueryResponse;
 import io.cedarline.distributedsearch.SearchMessages.ViewKey;
+import io.cedarline.distributedsearch.SearchMessages.ViewLease;
 import io.cedarline.distributedsearch.statistics.StatisticsEpochs;
 import io.cedarline.metadata.fence.Fences;
 import io.cedarline.metadata.group.MetadataClient;
@@ -34,7 +35,10 @@ import io.cedarline.shard.Document;
 import io.cedarline.shard.DocumentRead;
 import io.cedarline.shard.LocalShards;
 import io.cedarline.shard.ShardView;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -89,8 +93,14 @@ final class NodeSearcher {
       boolean reportsLogIndexes = isMaintainable(request);
       CedarlineException indexingError = null;
       Staleness staleness = Staleness.NONE;
+      ViewLease lease = request.lease();
+      Iterator<ViewKey> leasedKeys =
+          lease == null ? Collections.emptyIterator() : lease.views().iterator();
       for (HashRange range : request.ranges()) {
-        List<ShardView> acquired = acquireViews(request, range);
+        List<ShardView> acquired =
+            leasedKeys.hasNext()
+                ? leases.acquireViews(leasedKeys, range)
+                : acquireViews(request, range);
         Staleness rangeStaleness = Staleness.NONE;
         if (acquired.isEmpty() && request.allowsStaleViews()) {
           LocalShards.StaleViews stale =
@@ -186,8 +196,11 @@ final class NodeSearcher {
           (firstFetchedHit > 0
                   && (plan.firstFetchedHit() == HitPlan.FETCH_LATER || !unservedRanges.isEmpty()))
               || documents.stream().anyMatch(DocumentRead.Deferred.class::isInstance);
+      Duration leaseDuration = lease == null ? ViewLeases.LEASE_DURATION : lease.duration();
       List<ViewKey> retainedKeys =
-          fetchFollows ? views.stream().map(leases::renewLease).toList() : List.of();
+          fetchFollows || lease != null
+              ? views.stream().map(view -> leases.renewLease(view, leaseDuration)).toList()
+              : List.of();
       return new QueryResponse(
           result,
           unservedRanges,

@@ -46,6 +46,7 @@ final class PointInTimeFanOut {
             context.options().usesCache(),
             /* mayDecline= */ false,
             /* allowsStaleViews= */ false,
+            /* lease= */ null,
             hitPlan,
             context.getRemainingTime().toNanos());
     return context

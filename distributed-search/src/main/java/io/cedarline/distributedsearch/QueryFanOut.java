@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,11 +147,16 @@ final class QueryFanOut {
               SearchErrors.INDEX_CHANGED,
               "index [" + index.name() + "] changed during the search"));
     }
+    RequestViews views = context.views();
+    Predicate<NodeId> isPreferred =
+        node -> history.isUntried(node) && (views == null || !views.isAvoided(node));
     QueryPlan plan =
-        history.attempts().isEmpty() && ranges.equals(List.of(HashRange.ALL))
+        (views == null || !views.hasAvoidedNodes())
+                && history.attempts().isEmpty()
+                && ranges.equals(List.of(HashRange.ALL))
             ? context.client().getPlans().planSearch(context, state, index.uuid())
             : QueryPlan.create(
-                context, state, index.uuid(), ranges, history::isUntried, history::hasOnlyDeclined);
+                context, state, index.uuid(), ranges, isPreferred, history::hasOnlyDeclined);
     boolean isReplicated = plan.isReplicated();
     List<CompletableFuture<Coverage>> parts = new ArrayList<>();
     boolean mayDecline =
@@ -211,6 +217,7 @@ final class QueryFanOut {
         context.options().usesCache(),
         mayDecline,
         allowsStaleViews,
+        context.views() == null ? null : context.views().createLease(List.of()),
         hitPlan,
         context.getRemainingTime().toNanos());
   }

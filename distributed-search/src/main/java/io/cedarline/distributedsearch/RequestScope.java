@@ -25,6 +25,7 @@ final class RequestScope {
   private final Function<ClusterState, List<IndexMetadata>> resolver;
   private final SearchRequest request;
   private final StatisticsEpochs epochs;
+  private final @Nullable RequestViews views;
 
   /** That of the latest attempt of the first round. */
   private volatile @Nullable Selection selection;
@@ -38,7 +39,9 @@ final class RequestScope {
   RequestScope(
       Function<ClusterState, List<IndexMetadata>> resolver,
       SearchRequest request,
-      StatisticsEpochs epochs) {
+      StatisticsEpochs epochs,
+      @Nullable RequestViews views) {
+    this.views = views;
     this.resolver = resolver;
     this.request = request;
     this.epochs = epochs;
@@ -93,11 +96,19 @@ final class RequestScope {
   /** Call it when a round has succeeded. */
   void pinSelection() {
     pinned = selection;
+    if (views != null) {
+      views.pinSelection();
+    }
+  }
+
+  /** Returns null if each round reads the current views. */
+  @Nullable RequestViews findViews() {
+    return views;
   }
 
   /** Returns whether the request must start again from its first round, with a new scope. */
   boolean isOutdated() {
-    return isOutdated;
+    return isOutdated || (views != null && views.isLost());
   }
 
   /** Returns null if no round has resolved its indices. */

@@ -1,6 +1,7 @@
 package io.cedarline.distributedsearch;
 
 import io.cedarline.common.codec.Empty;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
@@ -10,8 +11,10 @@ import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.search.request.SearchRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the phases of one search share.
@@ -19,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * @param stateVersion the version of the cluster state that resolved the indices, or 0 before that
  * @param restarted whether the search first waited for another execution, whose retries count as
  *     its own
+ * @param views null unless all rounds of the request must read the same views
  * @param memory holds the response, and outlives the search
  * @param nodeResults holds the results of nodes until they are merged
  */
@@ -29,6 +33,7 @@ record SearchContext(
     AtomicBoolean restarted,
     SearchRequest request,
     SearchOptions options,
+    @Nullable RequestViews views,
     MemoryReservation memory,
     MemoryPool pool,
     MemoryAccount nodeResults,
@@ -91,6 +96,7 @@ record SearchContext(
         restarted,
         newRequest,
         newOptions,
+        views,
         memory,
         pool,
         nodeResults,
@@ -138,5 +144,11 @@ record SearchContext(
     return request.pointInTime() == null
         ? SynonymFingerprint.of(index, metadata.getState())
         : SynonymFingerprint.NONE;
+  }
+
+  /** Returns whether the first of {@code ranges} has several copies. */
+  boolean isReplicated(IndexDefinition index, List<HashRange> ranges) {
+    return metadata.getState().getRoutes(index.uuid(), ranges.getFirst()).stream()
+        .anyMatch(route -> route.membership().hasSeveralCopies());
   }
 }

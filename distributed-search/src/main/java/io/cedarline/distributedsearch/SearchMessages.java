@@ -16,6 +16,7 @@ import io.cedarline.search.execution.QueryResult;
 import io.cedarline.search.fetch.SourceFilter;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.shard.DocumentRead;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -134,12 +135,29 @@ final class SearchMessages {
   }
 
   /**
+   * Asks a node to lease the views of a query for {@code duration}, and to return their keys.
+   *
+   * @param views the keys from an earlier response for the same ranges, whose views the query must
+   *     search; or empty for the current views
+   */
+  record ViewLease(Duration duration, List<ViewKey> views) {
+    static ViewLease read(BinaryReader input) {
+      return new ViewLease(Duration.ofNanos(input.readVarLong()), input.readList(ViewKey::read));
+    }
+
+    void write(BinaryWriter output) {
+      output.writeVarLong(duration.toNanos()).writeList(views, ViewKey::write);
+    }
+  }
+
+  /**
    * Asks a node to search disjoint {@code ranges} of one generation of an index.
    *
    * @param stateVersion the version of the cluster state that resolved the index
    * @param usesCache false if the client has turned result caches off for this search
    * @param mayDecline whether a cold node may leave the query to other replicas
    * @param allowsStaleViews whether a stale view may serve a range; only from feature level 3
+   * @param lease null unless later rounds read the same views; only from feature level 4
    */
   record QueryRequest(
       long searchId,
@@ -152,6 +170,7 @@ final class SearchMessages {
       boolean usesCache,
       boolean mayDecline,
       boolean allowsStaleViews,
+      @Nullable ViewLease lease,
       HitPlan hitPlan,
       long timeoutNanos) {
     private static final int MAY_DECLINE_FLAG = 1;
@@ -163,6 +182,9 @@ final class SearchMessages {
 
     /** The fingerprint follows the flags, before any count limit, from feature level 3 on. */
     private static final int SYNONYMS_FLAG = 16;
+
+    /** The lease follows the fingerprint, before any count limit, from feature level 4 on. */
+    private static final int LEASE_FLAG = 32;
 
     /** Only a busy coordinator, which also sends its queries in batches, asks for few hits. */
     boolean isBatched() {
@@ -182,6 +204,7 @@ final class SearchMessages {
           false,
           false,
           false,
+          null,
           new HitPlan(
               hitPlan.hitCount(),
               Math.min(hitPlan.firstFetchedHit(), Math.max(0, hitPlan.hitCount() - 1)),
@@ -204,7 +227,8 @@ final class SearchMessages {
                   | EXACT_SEARCH_AFTER_FLAG
                   | STALE_VIEWS_FLAG
                   | COUNT_LIMIT_FLAG
-                  | SYNONYMS_FLAG))
+                  | SYNONYMS_FLAG
+                  | LEASE_FLAG))
           != 0) {
         throw new CorruptDataException("unknown query flags " + flags);
       }
@@ -221,6 +245,7 @@ final class SearchMessages {
           usesCache,
           (flags & MAY_DECLINE_FLAG) != 0,
           (flags & STALE_VIEWS_FLAG) != 0,
+          (flags & LEASE_FLAG) != 0 ? ViewLease.read(input) : null,
           HitPlan.read(
               input,
               (flags & COUNT_LIMIT_FLAG) != 0 ? input.readVarInt() : search.totalHitsLimit()),
@@ -243,8 +268,12 @@ final class SearchMessages {
                   | (allowsStaleViews ? STALE_VIEWS_FLAG : 0)
                   | (search.hasExactSearchAfter() ? EXACT_SEARCH_AFTER_FLAG : 0)
                   | (hasCountLimit ? COUNT_LIMIT_FLAG : 0)
-                  | (synonyms.isPresent() ? SYNONYMS_FLAG : 0));
+                  | (synonyms.isPresent() ? SYNONYMS_FLAG : 0)
+                  | (lease != null ? LEASE_FLAG : 0));
       synonyms.writeIfPresent(output);
+      if (lease != null) {
+        lease.write(output);
+      }
       if (hasCountLimit) {
         output.writeVarLong(hitPlan.countLimit());
       }

@@ -87,6 +87,11 @@ final class SearchOperation {
 
   private CompletableFuture<Coverage> coverRanges(
       IndexDefinition index, FetchMode mode, List<HashRange> ranges) {
+    RequestViews views = context.views();
+    RequestViews.Selection selection = views == null ? null : views.findSelection();
+    if (views != null && selection != null) {
+      return new LeasedFanOut(context, views, index, mode).coverRanges(selection, ranges);
+    }
     PointInTimeReference pointInTime = request.pointInTime();
     return pointInTime == null
         ? new QueryFanOut(context, index, mode).coverRanges(ranges)
@@ -118,6 +123,9 @@ final class SearchOperation {
             ? page.stream().filter(candidate -> candidate.findDocument() == null).toList()
             : List.of();
     if (missing.isEmpty()) {
+      if (context.views() != null) {
+        context.views().recordCoverage(coverage);
+      }
       long lifetimeNanos =
           coverage.answers().stream().mapToLong(NodeAnswer::getCacheLifetimeNanos).min().orElse(0);
       return CompletableFuture.completedFuture(
@@ -231,7 +239,7 @@ final class SearchOperation {
     List<FetchItem> items =
         candidates.stream().map(candidate -> FetchItem.of(candidate.getHit())).toList();
     boolean isLarge = candidates.stream().anyMatch(candidate -> candidate.getDeferredBytes() > 0);
-    boolean isReplicated = isReplicated(answer);
+    boolean isReplicated = context.isReplicated(answer.getIndex(), answer.getRanges());
     CompletableFuture<List<DocumentRead>> documents = new CompletableFuture<>();
     Futures.forward(
         context
@@ -255,15 +263,6 @@ final class SearchOperation {
                 }),
         documents);
     return documents;
-  }
-
-  private boolean isReplicated(NodeAnswer answer) {
-    return context
-        .metadata()
-        .getState()
-        .getRoutes(answer.getIndex().uuid(), answer.getRanges().getFirst())
-        .stream()
-        .anyMatch(route -> route.membership().hasSeveralCopies());
   }
 
   private SearchResponse createResponse(Coverage coverage, MergedPage page) {

@@ -10,6 +10,7 @@ import io.cedarline.common.json.JsonMemory;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.DrainingExecutor;
 import io.cedarline.common.runtime.EventLoop;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.MemoryPool;
@@ -31,6 +32,8 @@ import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.search.execution.SearchExecutor;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.query.QueryNode;
+import io.cedarline.search.query.RankedClauses;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
 import java.time.Duration;
@@ -240,7 +243,17 @@ public final class SearchService {
       SearchOptions options,
       MemoryReservation memory,
       Rounds<T> rounds) {
-    return runAttempt(resolver, request, options, memory, rounds, clock.getNanoTime());
+    long startNanos = clock.getNanoTime();
+    RequestViews views = needsSameViews(request) ? new RequestViews(clock, startNanos) : null;
+    return runAttempt(resolver, request, options, memory, rounds, views, startNanos);
+  }
+
+  /** No node can compute the score of {@code hybrid} again for a document that has been edited. */
+  private boolean needsSameViews(SearchRequest request) {
+    return request.pointInTime() == null
+        && getFeatureLevel() >= FeatureLevel.FOURTH
+        && RankedClauses.findAll(request.query()).stream()
+            .anyMatch(QueryNode.Hybrid.class::isInstance);
   }
 
   private <T> CompletableFuture<T> runAttempt(
@@ -249,8 +262,9 @@ public final class SearchService {
       SearchOptions options,
       MemoryReservation memory,
       Rounds<T> rounds,
+      @Nullable RequestViews views,
       long startNanos) {
-    RequestScope scope = new RequestScope(resolver, request, epochs);
+    RequestScope scope = new RequestScope(resolver, request, epochs, views);
     CompletableFuture<T> attempt =
         CompletableFuture.completedFuture(scope)
             .thenCompose(_ -> rounds.runRounds(round -> runRound(scope, round, options, memory)));
@@ -261,7 +275,14 @@ public final class SearchService {
               if (failure != null
                   && scope.isOutdated()
                   && elapsedTime.compareTo(request.timeout()) < 0) {
-                return runAttempt(resolver, request, options, memory, rounds, startNanos);
+                return runAttempt(
+                    resolver,
+                    request,
+                    options,
+                    memory,
+                    rounds,
+                    views == null ? null : views.createSuccessor(),
+                    startNanos);
               }
               outcomes.countOutcome(
                   Objects.requireNonNullElseGet(
@@ -278,6 +299,7 @@ public final class SearchService {
     return runSearch(
             round,
             options,
+            scope.findViews(),
             memory,
             clock.getNanoTime(),
             context -> {
@@ -343,6 +365,7 @@ public final class SearchService {
     return runSearch(
             request,
             new SearchOptions(null, false, true, cancelled.watch(forwarded.searchId())),
+            /* views= */ null,
             memory,
             startNanos,
             context -> {
@@ -359,6 +382,7 @@ public final class SearchService {
   private <T> CompletableFuture<T> runSearch(
       SearchRequest request,
       SearchOptions options,
+      @Nullable RequestViews views,
       MemoryReservation memory,
       long startNanos,
       Function<SearchContext, CompletableFuture<T>> search) {
@@ -382,6 +406,7 @@ public final class SearchService {
             new AtomicBoolean(),
             request,
             options,
+            views,
             memory,
             searchPool,
             searchPool.openAccount(
@@ -512,7 +537,10 @@ public final class SearchService {
       SearchContext context, List<IndexDefinition> indices) {
     SearchRequest request = context.request();
     boolean usesCache =
-        context.options().usesCache() && !request.mayReadClock() && request.pointInTime() == null;
+        context.options().usesCache()
+            && !request.mayReadClock()
+            && request.pointInTime() == null
+            && context.views() == null;
     for (IndexDefinition index : indices) {
       IndexSettings settings = IndexSchema.of(index).requireUsable().getSettings();
       checkResultWindow(index, settings.getMaxResultWindow(), request);

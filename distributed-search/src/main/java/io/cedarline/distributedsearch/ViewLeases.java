@@ -1,6 +1,7 @@
 package io.cedarline.distributedsearch;
 
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
 import io.cedarline.distributedsearch.SearchMessages.ViewKey;
@@ -16,9 +17,10 @@ import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 
 /**
- * Keeps views open between a query and its fetch. A lease belongs to a view, not to a search, and
- * expires a fixed time after the view's last query. So no message releases it, and a coordinator
- * that dies leaks nothing. Thread-safe; the monitor guards adding, sharing and removing leases.
+ * Keeps views open between a query and its fetch or later rounds. A lease belongs to a view, not to
+ * a search, and expires a fixed time after the view's last query. So no message releases it, and a
+ * coordinator that dies leaks nothing. Thread-safe; the monitor guards adding, sharing and removing
+ * leases.
  */
 final class ViewLeases {
   static final Duration LEASE_DURATION = Duration.ofSeconds(3);
@@ -34,8 +36,17 @@ final class ViewLeases {
   private final Clock clock;
   private final EventLoop loop;
 
-  /** Two views at one log index can number their documents differently, after a merge. */
-  private final Map<IndexReader, Lease> leasesByReader = new ConcurrentHashMap<>();
+  /**
+   * Two views at one log index can number their documents differently, after a merge. Just after a
+   * split, two views of one reader serve different ranges.
+   */
+  private record Contents(IndexReader reader, HashRange range) {
+    static Contents of(ShardView view) {
+      return new Contents(view.getReader().getLuceneReader(), view.getRange());
+    }
+  }
+
+  private final Map<Contents, Lease> leasesByContents = new ConcurrentHashMap<>();
 
   private final Map<ViewKey, Lease> leases = new LinkedHashMap<>();
   private long lastReaderId;
@@ -61,13 +72,13 @@ final class ViewLeases {
     this.loop = loop;
   }
 
-  /** Starts or extends the lease of {@code view}, and returns its key for a fetch. */
-  ViewKey renewLease(ShardView view) {
-    IndexReader reader = view.getReader().getLuceneReader();
-    long expiryNanos = clock.getNanoTime() + LEASE_DURATION.toNanos();
-    Lease lease = leasesByReader.get(reader);
+  /** Starts or extends the lease of {@code view}, and returns its key. */
+  ViewKey renewLease(ShardView view, Duration duration) {
+    Contents contents = Contents.of(view);
+    long expiryNanos = clock.getNanoTime() + duration.toNanos();
+    Lease lease = leasesByContents.get(contents);
     if (lease == null) {
-      return startLease(reader, view, expiryNanos);
+      return startLease(contents, view, expiryNanos);
     }
     // If the lease expires just now, the fetch fails, and the coordinator repeats the query.
     if (expiryNanos - lease.expiryNanos > MIN_RENEWAL_INTERVAL.toNanos()) {
@@ -76,8 +87,8 @@ final class ViewLeases {
     return lease.key;
   }
 
-  private synchronized ViewKey startLease(IndexReader reader, ShardView view, long expiryNanos) {
-    Lease concurrent = leasesByReader.get(reader);
+  private synchronized ViewKey startLease(Contents contents, ShardView view, long expiryNanos) {
+    Lease concurrent = leasesByContents.get(contents);
     if (concurrent != null) {
       return concurrent.key;
     }
@@ -85,7 +96,7 @@ final class ViewLeases {
     if (!closed && leases.size() < MAX_LEASE_COUNT) {
       Lease lease = new Lease(key, view.share(), expiryNanos);
       leases.put(key, lease);
-      leasesByReader.put(reader, lease);
+      leasesByContents.put(contents, lease);
       scheduleSweep();
     }
     return key;
@@ -100,6 +111,24 @@ final class ViewLeases {
             "the search view of shard [" + key.shardId() + "] has expired");
       }
       views.add(lease.view.share());
+    }
+  }
+
+  /**
+   * Returns new references to the first views of {@code keys} that cover {@code range}, and
+   * consumes their keys.
+   */
+  List<ShardView> acquireViews(Iterator<ViewKey> keys, HashRange range) {
+    List<ShardView> views = new ArrayList<>();
+    try {
+      for (long coveredSize = 0; coveredSize < range.size(); ) {
+        shareViews(List.of(keys.next()), views);
+        coveredSize += views.getLast().getRange().intersect(range).orElseThrow().size();
+      }
+      return views;
+    } catch (RuntimeException e) {
+      views.forEach(ShardView::close);
+      throw e;
     }
   }
 
@@ -146,7 +175,7 @@ final class ViewLeases {
         Lease lease = iterator.next();
         if (closed || now - lease.expiryNanos >= 0) {
           expired.add(lease.view);
-          leasesByReader.remove(lease.view.getReader().getLuceneReader());
+          leasesByContents.remove(Contents.of(lease.view));
           iterator.remove();
         }
       }
