@@ -41,7 +41,7 @@ The first version required the record for every load. That was a wrong guess: me
 Keys that follow from the file's content would protect a load without any record, but they have no time, as above. So a file with ids and no record waits 15 seconds, and then loads as in 0.4.0, with only its
 checkpoint, and adds the record as soon as it can. Another machine can repeat it until then. A load that has a record stops instead, because it would leave that record wrong.
 
-A request that timed out may still store the first progress. So of two equal first rows, a resumption takes the one with a batch in flight.
+A request that timed out may still store the record, which therefore [has no progress](bugs/clients-205-late-load-record.md). One for a batch may be stored late too. So of two equal first rows, a resumption takes the one with a batch in flight.
 
 ## Cases that were removed
 
@@ -54,5 +54,4 @@ A request that timed out may still store the first progress. So of two equal fir
 
 - A load with a record needs a metadata majority for each batch, and so does the `--restart` of one. The change carries the index's whole metadata, with up to 1,000 records of about 300 bytes.
 - A new file with ids costs a refresh, a count and one search, if the index has documents.
-- An unfinished file with ids blocks files without ids, until it is finished or its record is deleted.
 - The loader of 0.4.0 cannot parse a record with progress, and refuses `--restart` of a file with ids that has a record. It writes nothing in either case.

@@ -9,3 +9,9 @@ Found by a model tester of the fixes since 0.4.0, on real processes.
 - **Wrong guess.** The first version ignored every replaced load. `LoadSequenceIT` failed: a file without ids can be resumed from a copy, and would then double rows.
 - **Limit.** A record has no paths, and shows ids only through `--id-field`. So another state directory, or a load with an `_id` column, still gets the refusal, which names the request that abandons the load.
 - **Test.** `LoadHistoryTest`, and `load/superseded_load_blocks_later_files.py`.
+
+## The second fix
+
+The case was removed: an unfinished load with ids blocks no file, as in 0.4.0. The refusal never protected much, because a file with ids is not compared with the documents if it comes second.
+A load shows its ids by `--id-field`, or by `only_own_ids` in its progress. So at level 3, which has no progress, one with an `_id` column still blocks.
+`LoadRepeatIT.anUnfinishedFileWithIdsBlocksNoFileWithoutIds` failed without the fix, and replaces `LoadHistoryTest`, whose method is gone.

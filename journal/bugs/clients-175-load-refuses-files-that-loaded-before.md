@@ -8,3 +8,8 @@ Found by a model tester of the fixes since 0.4.0, on real processes.
   `999.99` among values like `"1,100"` is connectors-20 in a file with three decimals, and a quoted line break before a delimiter is also two rows with literal quotes.
   The three files that no option helps need one that declares the quoting, and one that declares the century.
 - **Test.** `load/load_refuses_files_that_loaded_before.py` is expected to fail.
+
+## Narrowed
+
+`--strict-quotes` declares the quoting and `--base-year` the century, and the refusals name them, so each of the six files can be loaded unchanged. The first is not among a load's stored options, because it changes no reading.
+The tests are `RecordBoundariesTest.strictQuotesMakeWholeRowsOneValue` and `ExactValuesTest.aBaseYearSelectsTheCentury`. The script passes no such option, and still fails.

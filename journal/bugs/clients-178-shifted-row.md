@@ -8,3 +8,9 @@ Found by a model tester, on real processes.
 - **Test.** `RecordBoundariesTest.aRowWithMoreCellsThanTheOthersIsRejectedAndDecidesNoType`, and `load/load_shifts_row_with_empty_last_column.py`.
 - **Cost and limits.** A row with a stray last delimiter is now rejected; it has the same text as a shifted one. If most rows have one, the load stops until the header has one too.
   A file in which nearly every row is shifted cannot be told from one whose rows end in a delimiter.
+
+## What remains
+
+`A,12,50,` under `sku,price,note` is a price of 12,50 without a note, or a price of 12 and the note 50 in a format with a last delimiter. If all rows are like that, the two files have the same bytes.
+Refusing both would refuse every export with a last delimiter, which was clients-200. A row with an empty last column proves nothing, because a shifted row with two empty columns looks the same.
+`load/load_shifts_file_whose_rows_are_all_shifted.py` is expected to fail.

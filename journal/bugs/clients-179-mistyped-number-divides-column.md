@@ -9,3 +9,9 @@ Found by a model tester, on real processes.
   such as `0,750`, decides as before. So does a decimal point in a file with commas as delimiters, which needs no proof.
 - **Test.** `ExactValuesTest.aRareFractionDoesNotDivideItsColumn` and `aColumnWithThreeDecimalsNeedsNoOption`, and `load/one_mistyped_number_divides_column.py`.
 - **Cost and limits.** Such a file needs `--decimal-separator`. One typing error among fewer values than the ratio still decides.
+
+## Narrowed
+
+A program that pads `12,500` to three decimals never writes `12,50`, so such a column was typed under either reading. Its ratio is now two instead of ten, and a case of the same test failed without that.
+Without a trailing zero, twenty prices like `1,999` with one `12,49` have the same bytes as weights that a program wrote. A lower ratio would refuse about half of those files.
+`load/one_mistyped_number_divides_short_column.py` is expected to fail.

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpHandlers;
@@ -414,5 +415,92 @@ class LoadRepeatIT {
                 formatUrlOption(),
                 "--state-directory=" + loads.getStateDirectory()));
     assertExit(result, 3, "1 written", "6 rejected");
+  }
+
+  /** The first load has the default reading and no option, like one that release 0.4.0 began. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "_id;weight~B;12,5~ # A%d;1,250~ # --decimal-separator=weight=comma",
+        "_id,code|tags~B,a|b~ # A%d,a|b~ # --delimiter=,"
+      })
+  void anAmbiguityRefusesOnlyANewLoad(String firstLines, String template, String option)
+      throws IOException {
+    writeFile(firstLines + formatRows(template));
+    assertExit(runLoad(), 1, "No row was written");
+    interruptLoad(option);
+    String path = "/" + index + "/_loads";
+    JsonNode response = loads.sendRequest("GET", path, "");
+    ObjectNode record = response.withObject("/loads/0");
+    record.put("options", "[null, CSV, UTF-8, 0, null, null, null]");
+    loads.sendRequest("DELETE", path + "/" + record.get("load_id").asText(), "");
+    loads.sendRequest(
+        "POST", "/_loads/" + response.get("index_uuid").asText(), "{'loads':[" + record + "]}");
+    loads.discardCheckpoints();
+
+    assertExit(runLoad(), 0, "Resuming after 10 rows", "keeps the reading", "18 written");
+    assertExit(runLoad(), 0, "nothing is sent");
+    assertExit(runLoad(RESTART), 1, "No row was written");
+    assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"_id, --skip-lines=0", "code, --id-field=code"})
+  void anUnfinishedFileWithIdsBlocksNoFileWithoutIds(String idColumn, String option)
+      throws IOException {
+    writeFile(idColumn + ",size~" + formatRows("L%1$d,%1$d~"));
+    interruptLoad(option);
+    loads.discardCheckpoints();
+    writeFile("size~100");
+    assertExit(runLoad(APPEND), 0, "1 written");
+  }
+
+  /**
+   * The record's requests time out. Either they are applied, or the outage ends at the first bulk.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadThatBeganWithoutAMetadataMajorityIsNotRepeatedAfterTheOutage(boolean appliesRecord)
+      throws IOException {
+    writeFile(formatRows(INCREMENT));
+    AtomicInteger bulkCount = new AtomicInteger();
+    HttpHandler outage =
+        exchange -> {
+          String path = exchange.getRequestURI().getPath();
+          if (path.startsWith("/_loads/") && (appliesRecord || bulkCount.get() == 0)) {
+            if (appliesRecord) {
+              FaultProxy.forwardRequest(cluster, exchange);
+            }
+            HttpHandlers.of(504, Headers.of(), "{}").handle(exchange);
+          } else if (path.endsWith("_bulk") && bulkCount.incrementAndGet() > 2) {
+            loads.createInterruption(true).handle(exchange);
+          } else {
+            FaultProxy.forwardExchange(cluster, exchange);
+          }
+        };
+    try (FaultProxy proxy = new FaultProxy(cluster, "", 0, outage)) {
+      assertExit(
+          loads.runCommand(proxy.getUrl(), file, index, "--retry-timeout=1s"), 1, "interrupted");
+    }
+    assertExit(new LoadFixture(cluster, directory).runLoad(file, index), 1, "which rows are saved");
+    assertExit(runLoad(), 0, "Resuming after 10 rows");
+    assertOneEventForEachRow();
+  }
+
+  @Test
+  void noRowIsSentIfATypeChangesBeforeTheFirstBatch() throws IOException {
+    writeFile("_id,zip~A,2134");
+    loads.sendRequest("PUT", "/" + index + "/_mapping", "{'dynamic':false}");
+    HttpHandler handler =
+        exchange -> {
+          loads.sendRequest(
+              "PUT", "/" + index + "/_mapping", "{'properties':{'zip':{'type':'keyword'}}}");
+          FaultProxy.forwardExchange(cluster, exchange);
+        };
+    try (FaultProxy proxy = new FaultProxy(cluster, "_count", 0, handler)) {
+      assertExit(loads.runCommand(proxy.getUrl(), file, index), 1, "have changed for [zip]");
+    }
+    assertThat(feed.readAvailableEvents()).isEmpty();
   }
 }

@@ -26,13 +26,14 @@ final class BackslashEscapes {
     }
   }
 
-  /** Throws if the file has such a null, and each other backslash can begin an escape. */
-  void checkAmbiguity() {
+  /** It is ambiguous if the file has such a null, and each other backslash can begin an escape. */
+  void checkAmbiguity(InputOptions options) {
     if (hasNull && firstEscape != null && !hasLiteralBackslash) {
-      throw Messages.createFileError(
-          firstEscape.line(),
-          "the file writes nulls as \\N, so the backslash in %s can begin an escape; export it as CSV, as with PostgreSQL's FORMAT csv, or if backslashes are literal, replace each \\N by an empty cell"
-              .formatted(Messages.quoteValue(firstEscape.text())));
+      options.reportAmbiguity(
+          Messages.createFileError(
+              firstEscape.line(),
+              "the file writes nulls as \\N, so the backslash in %s can begin an escape; export it as CSV, as with PostgreSQL's FORMAT csv, or if backslashes are literal, replace each \\N by an empty cell"
+                  .formatted(Messages.quoteValue(firstEscape.text()))));
     }
   }
 }

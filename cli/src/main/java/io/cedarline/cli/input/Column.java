@@ -34,7 +34,8 @@ final class Column {
       ColumnTypes.Field target,
       ColumnProfile profile,
       @Nullable NumberStyle fileStyle,
-      boolean defaultsToPoint) {
+      boolean defaultsToPoint,
+      InputOptions options) {
     field = target.name();
     geoPoint = target.geoPoint();
     String type = target.type();
@@ -48,7 +49,7 @@ final class Column {
       parser = profile.selectNumberSpelling(fileStyle, defaultsToPoint);
       expectation = "a number, without a unit and with the column's decimal separator";
     } else if (format != null) {
-      parser = createDateParser(target, profile);
+      parser = createDateParser(target, profile, options);
       expectation = "a date that fits the field's format [" + format + "], and any --date-format";
     } else if (type.equals("date")) {
       parser =
@@ -88,10 +89,11 @@ final class Column {
   }
 
   /**
-   * Passes cells as written, unless {@code --date-format} reads them. Throws if the pattern for the
-   * whole file and the field's format read one of the first values differently.
+   * Passes cells as written, unless {@code --date-format} reads them. It is ambiguous if the
+   * pattern for the whole file and the field's format read one of the first values differently.
    */
-  private static ValueParser createDateParser(ColumnTypes.Field target, ColumnProfile profile) {
+  private static ValueParser createDateParser(
+      ColumnTypes.Field target, ColumnProfile profile, InputOptions options) {
     FieldDateFormat format = new FieldDateFormat(target.format());
     DateProfile dates = profile.getDates();
     ValueParser fieldParser = text -> format.misreadsCell(text) ? null : TextNode.valueOf(text);
@@ -106,10 +108,14 @@ final class Column {
     for (String sample : profile.getSamples()) {
       if (optionParser.parseValue(sample) instanceof TextNode date
           && format.contradictsDate(sample, date)) {
-        throw new IllegalArgumentException(
-            "--date-format reads %s as %s, unlike the format [%s] of field [%s]; pass one of the two as --date-format 'COLUMN=PATTERN'. No row was written."
-                .formatted(
-                    Messages.quoteValue(sample), date.asText(), target.format(), target.name()));
+        options.reportAmbiguity(
+            new IllegalArgumentException(
+                "--date-format reads %s as %s, unlike the format [%s] of field [%s]; pass one of the two as --date-format 'COLUMN=PATTERN'. No row was written."
+                    .formatted(
+                        Messages.quoteValue(sample),
+                        date.asText(),
+                        target.format(),
+                        target.name())));
       }
     }
     return text -> {

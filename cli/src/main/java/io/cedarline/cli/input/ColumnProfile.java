@@ -46,6 +46,9 @@ final class ColumnProfile {
   /** From this ratio of ambiguous numbers to proofs, the proofs may be typing errors. */
   private static final int RARE_PROOF_RATIO = 10;
 
+  /** No program writes both 12,500 and 12,50 as fractions of one column. */
+  private static final int RARE_PROOF_RATIO_OF_PADDED_NUMBERS = 2;
+
   /** Measurements without trailing zeros have nine numbers like 1.234 for each like 1.23. */
   private static final int RARE_PROOF_RATIO_OF_MEASUREMENTS = 100;
 
@@ -79,6 +82,7 @@ final class ColumnProfile {
       Pattern.compile("\\p{Sc} ?\\d[\\d.,]*|\\d[\\d.,]*( ?[\\p{Sc}%]| \\p{L}{1,5})");
 
   private final String name;
+  private final InputOptions options;
   private final List<String> samples = new ArrayList<>();
   private final SpellingTally numbers;
   private final DateProfile dates;
@@ -112,13 +116,14 @@ final class ColumnProfile {
 
   ColumnProfile(String name, InputOptions options) {
     this.name = name;
+    this.options = options;
     declaredNumberStyle = options.parseNumberStyles().columnValues().get(name);
     numbers =
         new SpellingTally(
             declaredNumberStyle == null
                 ? List.of(NumberStyle.values())
                 : List.of(declaredNumberStyle));
-    dates = new DateProfile(name, options.parseDatePatterns());
+    dates = new DateProfile(name, options);
   }
 
   /**
@@ -386,7 +391,7 @@ final class ColumnProfile {
   private void checkRareProofs(NumberStyle provenStyle, boolean defaultsToPoint) {
     Example groupedValue = ambiguousGroupings.get(provenStyle);
     if (groupedValue != null && numbers.hasRareProofs(RARE_PROOF_RATIO)) {
-      throw numbers.createAmbiguityError(name, groupedValue);
+      options.reportAmbiguity(numbers.createAmbiguityError(name, groupedValue));
     }
     Example fraction = ambiguousGroupings.get(provenStyle.getOpposite());
     boolean needsProof = !defaultsToPoint || provenStyle != NumberStyle.POINT;
@@ -394,8 +399,10 @@ final class ColumnProfile {
         && needsProof
         && !provesThreeDecimals
         && numbers.hasRareProofs(
-            hasAmbiguousTrailingZero ? RARE_PROOF_RATIO : RARE_PROOF_RATIO_OF_MEASUREMENTS)) {
-      throw numbers.createAmbiguityError(name, fraction);
+            hasAmbiguousTrailingZero
+                ? RARE_PROOF_RATIO_OF_PADDED_NUMBERS
+                : RARE_PROOF_RATIO_OF_MEASUREMENTS)) {
+      options.reportAmbiguity(numbers.createAmbiguityError(name, fraction));
     }
   }
 

@@ -156,7 +156,8 @@ final class CsvColumns {
     checkFileStyle(fields);
     fields.forEach(
         (i, field) ->
-            columns.put(i, new Column(field, profiles.get(i), fileStyle, defaultsToPoint)));
+            columns.put(
+                i, new Column(field, profiles.get(i), fileStyle, defaultsToPoint, options)));
     checkLists(fields, mappings);
     String datePattern = options.parseDatePatterns().fileValue();
     if (datePattern != null
@@ -168,7 +169,7 @@ final class CsvColumns {
     return definitions;
   }
 
-  /** Throws if an option names a column with values that it would not convert. */
+  /** Reports an option that names a column with values that it would not convert. */
   private void checkColumnOptions(Map<Integer, ColumnTypes.Field> fields) {
     for (int i = 0; i < profiles.size(); i++) {
       ColumnProfile profile = profiles.get(i);
@@ -176,13 +177,14 @@ final class CsvColumns {
       boolean ignoresSeparator = profile.hasDeclaredNumberStyle() && !Column.isNumeric(type);
       boolean ignoresPattern = profile.getDates().hasColumnPattern() && !type.equals("date");
       if ((ignoresSeparator || ignoresPattern) && profile.getFirstValue() != null) {
-        throw Messages.createFileError(
-            header.line(),
-            "%s names column [%s], which is loaded as [%s]; correct or remove the option, or give the field another type"
-                .formatted(
-                    ignoresSeparator ? NumberStyle.OPTION : DateStyle.OPTION,
-                    header.values().get(i),
-                    type));
+        options.reportAmbiguity(
+            Messages.createFileError(
+                header.line(),
+                "%s names column [%s], which is loaded as [%s]; correct or remove the option, or give the field another type"
+                    .formatted(
+                        ignoresSeparator ? NumberStyle.OPTION : DateStyle.OPTION,
+                        header.values().get(i),
+                        type)));
       }
     }
   }
@@ -196,17 +198,18 @@ final class CsvColumns {
             .map(header.values()::get)
             .toList();
     if (fileStyle == NumberStyle.COMMA && names.size() > 1) {
-      throw Messages.createFileError(
-          header.line(),
-          "the columns %s have only numbers like \"13.405\", which do not show that the option for the whole file fits each; pass an option for each column, as in %s or %s"
-              .formatted(
-                  names,
-                  NumberStyle.COMMA.describeOption(names.getFirst()),
-                  NumberStyle.POINT.describeOption(names.getLast())));
+      options.reportAmbiguity(
+          Messages.createFileError(
+              header.line(),
+              "the columns %s have only numbers like \"13.405\", which do not show that the option for the whole file fits each; pass an option for each column, as in %s or %s"
+                  .formatted(
+                      names,
+                      NumberStyle.COMMA.describeOption(names.getFirst()),
+                      NumberStyle.POINT.describeOption(names.getLast()))));
     }
   }
 
-  /** Throws if nothing in the file shows that a new column's "10,20" is a number. */
+  /** Reports a new column's "10,20" if nothing in the file shows that it is a number. */
   private void checkLists(Map<Integer, ColumnTypes.Field> fields, FieldMappings mappings) {
     if (delimiter.equals(";")
         || options.parseNumberStyles().fileValue() != null
@@ -219,7 +222,7 @@ final class CsvColumns {
               && field.type().equals("double")
               && profiles.get(i).provesDecimalComma()
               && !profiles.get(i).provesDecimalPoint()) {
-            throw profiles.get(i).createListError();
+            options.reportAmbiguity(profiles.get(i).createListError());
           }
         });
   }

@@ -30,7 +30,7 @@ final class CsvDelimiters {
         : DELIMITERS.stream().filter(c -> countDelimiters(names, c) == maxCount).toList();
   }
 
-  /** The first rows decide a tie in {@code header}. Throws if most of them fit two delimiters. */
+  /** The first rows decide a tie in {@code header}. It is ambiguous if most fit two delimiters. */
   static char selectDelimiter(String header, InputOptions options) throws IOException {
     List<Character> candidates = listCandidates(header);
     if (candidates.size() == 1) {
@@ -39,16 +39,17 @@ final class CsvDelimiters {
     List<String> records = readUnquotedRecords(options);
     List<Character> matches = candidates.stream().filter(c -> fitsMostRows(records, c)).toList();
     if (matches.size() > 1) {
-      throw Messages.createFileError(
-          options.skippedLineCount + 1L,
-          "the header %s and its rows fit the delimiters %s; pass one as --delimiter"
-              .formatted(
-                  Messages.quoteValue(header),
-                  matches.stream()
-                      .map(c -> Messages.quoteValue(c.toString()))
-                      .collect(Collectors.joining(" and "))));
+      options.reportAmbiguity(
+          Messages.createFileError(
+              options.skippedLineCount + 1L,
+              "the header %s and its rows fit the delimiters %s; pass one as --delimiter"
+                  .formatted(
+                      Messages.quoteValue(header),
+                      matches.stream()
+                          .map(c -> Messages.quoteValue(c.toString()))
+                          .collect(Collectors.joining(" and ")))));
     }
-    return matches.isEmpty() ? candidates.getFirst() : matches.getFirst();
+    return (matches.size() == 1 ? matches : candidates).getFirst();
   }
 
   /** Returns the header and the first rows, without their quoted values. */

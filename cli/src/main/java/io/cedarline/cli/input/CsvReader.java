@@ -24,6 +24,7 @@ final class CsvReader implements Closeable {
   /** The values have no surrounding spaces, and are in Unicode's composed form (NFC). */
   record Cells(long line, List<String> values, CSVRecord rawRecord) {}
 
+  private final InputOptions options;
   private final char delimiter;
   private final CSVFormat format;
   private final CSVParser parser;
@@ -38,6 +39,7 @@ final class CsvReader implements Closeable {
   private boolean provesQuoting;
 
   CsvReader(InputOptions options) throws IOException {
+    this.options = options;
     String firstLine;
     try (BufferedReader reader = options.openReader()) {
       do {
@@ -106,7 +108,7 @@ final class CsvReader implements Closeable {
 
   /** Many programs write no quoting, so that two literal quotes can enclose whole rows. */
   private void inspectQuotedValues(long line, CSVRecord record) {
-    if (headerCellCount < 2 || provesQuoting) {
+    if (headerCellCount < 2 || options.hasStrictQuotes) {
       return;
     }
     for (String cell : record) {
@@ -118,7 +120,7 @@ final class CsvReader implements Closeable {
           mergedRowsError =
               Messages.createFileError(
                   line,
-                  "the quoted value %s has the delimiters and line breaks of whole rows; put each value with a literal quote in quotes, and write that quote as \"\". If it is one value, save the file with another delimiter"
+                  "the quoted value %s has the delimiters and line breaks of whole rows; put each value with a literal quote in quotes, and write that quote as \"\". If it is one value, pass --strict-quotes"
                       .formatted(Messages.quoteValue(cell)));
         }
       } else if (delimiter != '\t' && record.size() == headerCellCount) {
@@ -147,9 +149,14 @@ final class CsvReader implements Closeable {
                 text -> CsvDelimiters.countDelimiters(text, delimiter) == headerCellCount - 1);
   }
 
+  /** Returns whether a subset of the records read so far may lack what explains its quotes. */
+  boolean needsStrictQuotes() {
+    return mergedRowsError != null;
+  }
+
   private void checkMergedRows() {
     if (mergedRowsError != null && !provesQuoting) {
-      throw mergedRowsError;
+      options.reportAmbiguity(mergedRowsError);
     }
   }
 

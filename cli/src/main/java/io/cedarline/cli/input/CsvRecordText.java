@@ -5,15 +5,26 @@ import java.util.SortedMap;
 import org.apache.commons.csv.CSVFormat;
 
 /**
- * The text of a CSV record. {@code columnIndices} has the index of each column by its name, and
- * {@code suffix} fills an empty last cell when the record is written.
+ * The text of a CSV record. {@code columnIndices} has the index of each column by its name. The
+ * first {@code cellCount} cells are written, the last one as a marker if {@code needsMarker}.
  */
 record CsvRecordText(
-    CSVFormat format, SortedMap<String, Integer> columnIndices, Cells cells, String suffix)
+    CSVFormat format,
+    SortedMap<String, Integer> columnIndices,
+    Cells cells,
+    int cellCount,
+    boolean needsMarker)
     implements RecordText {
+  /** Keeps a shifted row recognizable in a file that has no regular row. */
+  private static final String SURPLUS_CELL = "(surplus cell)";
+
   @Override
   public String formatRecord() {
-    return format.format(cells.rawRecord().stream().toArray()) + suffix + "\n";
+    Object[] values = cells.rawRecord().stream().limit(cellCount).toArray();
+    if (needsMarker) {
+      values[cellCount - 1] = SURPLUS_CELL;
+    }
+    return format.format(values) + "\n";
   }
 
   @Override

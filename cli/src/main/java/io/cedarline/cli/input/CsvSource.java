@@ -3,6 +3,7 @@ package io.cedarline.cli.input;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.CsvReader.Cells;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class CsvSource implements RowSource {
   private static final int NO_COLUMN = -1;
 
-  /** With fewer rows than this for each shorter one, their surplus delimiters are no format. */
+  /**
+   * With fewer rows than this for each shorter one, surplus delimiters that the header lacks are no
+   * format.
+   */
   private static final int ROWS_PER_SHORTER_ROW = 10;
-
-  /** Keeps a shifted row recognizable in a file that has no regular row. */
-  private static final String SURPLUS_CELL = "(surplus cell)";
 
   private static final String HEADER_ADVICE =
       "if the column names are on a later line, pass --skip-lines; otherwise correct the header, or"
@@ -35,9 +36,14 @@ final class CsvSource implements RowSource {
 
   private final InputOptions options;
   private final Cells header;
+
+  /** The header's cells, without the empty ones at its end. */
+  private final int columnCount;
+
   private final int idColumn;
   private final CsvColumns columns;
   private final CSVFormat format;
+  private final boolean subsetNeedsStrictQuotes;
   private final SortedMap<String, Integer> columnIndices = new TreeMap<>();
   private List<ColumnProfile> profiles = List.of();
   private PlaceholderIds placeholderIds = new PlaceholderIds();
@@ -46,9 +52,7 @@ final class CsvSource implements RowSource {
   private long misfitCount;
   private @Nullable Cells firstMisfit;
 
-  /**
-   * The cells of a row in the file's format, but at least the header's. A longer row is shifted.
-   */
+  /** The cells of a row in the file's format, but at least the columns. A longer row is shifted. */
   private int maxCellCount = Integer.MAX_VALUE;
 
   /** Scans the file. */
@@ -65,12 +69,23 @@ final class CsvSource implements RowSource {
       for (int i = 0; i < header.values().size(); i++) {
         columnIndices.putIfAbsent(header.values().get(i), i);
       }
+      columnCount = countCells(header, 0);
       idColumn = findIdColumn(header, options.idField);
       resetProfiles();
       scanRecords(reader, rowListener);
+      subsetNeedsStrictQuotes = reader.needsStrictQuotes();
     }
     checkColumnNames();
     columns = new CsvColumns(options, header, idColumn, profiles, format.getDelimiterString());
+  }
+
+  /** Leaves out the empty cells at the end, but returns at least {@code minCount}. */
+  private static int countCells(Cells cells, int minCount) {
+    int count = cells.values().size();
+    while (count > minCount && cells.values().get(count - 1).isEmpty()) {
+      count--;
+    }
+    return count;
   }
 
   private static int findIdColumn(Cells header, @Nullable String idField) {
@@ -107,37 +122,51 @@ final class CsvSource implements RowSource {
       lastRecord = cells;
       escapes.addRecord(cells);
       if (addRecord(cells)) {
-        rowCountsByCellCount.merge(
-            Math.max(cells.values().size(), header.values().size()), 1L, Long::sum);
+        rowCountsByCellCount.merge(Math.max(cells.values().size(), columnCount), 1L, Long::sum);
       }
       rowListener.run();
     }
     if (reader.getDelimiter() == '\t') {
-      escapes.checkAmbiguity();
+      escapes.checkAmbiguity(options);
     }
     long shorterRowCount = 0;
     for (Map.Entry<Integer, Long> entry : rowCountsByCellCount.entrySet()) {
-      if (entry.getValue() >= shorterRowCount * ROWS_PER_SHORTER_ROW) {
+      int minRatio = entry.getKey() <= header.values().size() ? 1 : ROWS_PER_SHORTER_ROW;
+      if (entry.getValue() >= shorterRowCount * minRatio) {
         maxCellCount = entry.getKey();
       }
       shorterRowCount += entry.getValue();
     }
     if (rowCountsByCellCount.higherKey(maxCellCount) != null) {
       // The values of shifted rows must not decide a type.
-      resetProfiles();
-      readRecords(this::addRecord);
+      rescanRecords();
+      if (misfitCount > fitCount) {
+        options.reportAmbiguity(createHeaderError());
+        maxCellCount = rowCountsByCellCount.lastKey();
+        rescanRecords();
+      }
     }
-    if (firstMisfit != null && misfitCount > fitCount) {
-      throw Messages.createFileError(
-          header.line(),
-          "the header %s has %d columns, unlike most rows (line %d has %d); %s"
-              .formatted(
-                  Messages.quoteValue(String.join(", ", header.values())),
-                  header.values().size(),
-                  firstMisfit.line(),
-                  firstMisfit.values().size(),
-                  HEADER_ADVICE));
+    if (misfitCount > fitCount) {
+      throw createHeaderError();
     }
+  }
+
+  private void rescanRecords() throws IOException {
+    resetProfiles();
+    readRecords(this::addRecord);
+  }
+
+  private IllegalArgumentException createHeaderError() {
+    Cells misfit = Objects.requireNonNull(firstMisfit);
+    return Messages.createFileError(
+        header.line(),
+        "the header %s has %d columns, unlike most rows (line %d has %d); %s"
+            .formatted(
+                Messages.quoteValue(String.join(", ", header.values())),
+                columnCount,
+                misfit.line(),
+                misfit.values().size(),
+                HEADER_ADVICE));
   }
 
   /** Returns whether {@code cells} fits the header, and only then adds its values. */
@@ -158,7 +187,7 @@ final class CsvSource implements RowSource {
     return true;
   }
 
-  /** The header may end in surplus empty cells. A row may, if nearly every row does. */
+  /** The header may end in surplus empty cells. A row may, if that is the format. */
   private boolean fitsHeader(Cells cells) {
     return cells.values().size() <= maxCellCount
         && cells.values().stream().skip(header.values().size()).allMatch(String::isEmpty)
@@ -193,7 +222,10 @@ final class CsvSource implements RowSource {
 
   @Override
   public String describeSubsetOptions(FieldMappings mappings) {
-    List<String> arguments = columns.listInferredOptions(mappings);
+    List<String> arguments = new ArrayList<>(columns.listInferredOptions(mappings));
+    if (subsetNeedsStrictQuotes) {
+      arguments.add(InputOptions.STRICT_QUOTES_OPTION);
+    }
     return RowSource.super.describeSubsetOptions(mappings)
         + (arguments.isEmpty() ? "" : " plus " + String.join(" ", arguments));
   }
@@ -220,7 +252,8 @@ final class CsvSource implements RowSource {
 
   @Override
   public String formatHeader() {
-    String names = new CsvRecordText(format, columnIndices, header, "").formatRecord();
+    String names =
+        new CsvRecordText(format, columnIndices, header, columnCount, false).formatRecord();
     char delimiter = format.getDelimiterString().charAt(0);
     return "\n".repeat(options.skippedLineCount)
         + (CsvDelimiters.listCandidates(names).equals(List.of(delimiter))
@@ -234,10 +267,15 @@ final class CsvSource implements RowSource {
     readRecords(cells -> consumer.accept(convertRecord(cells), createText(cells)));
   }
 
+  /** The text lacks the format's surplus delimiters, which a subset of the rows may not prove. */
   private RecordText createText(Cells cells) {
-    boolean needsMarker =
-        cells.values().size() > maxCellCount && cells.values().getLast().isEmpty();
-    return new CsvRecordText(format, columnIndices, cells, needsMarker ? SURPLUS_CELL : "");
+    int surplusCount = maxCellCount - columnCount;
+    int cellCount =
+        fitsHeader(cells)
+            ? columnCount
+            : countCells(cells, Math.max(columnCount, cells.values().size() - surplusCount));
+    boolean needsMarker = cellCount > columnCount && cells.values().get(cellCount - 1).isEmpty();
+    return new CsvRecordText(format, columnIndices, cells, cellCount, needsMarker);
   }
 
   @Override
@@ -248,8 +286,7 @@ final class CsvSource implements RowSource {
 
   /** Surplus or missing delimiters move the id, unless it is in the first column. */
   private List<String> listPossibleIds(Cells cells) {
-    int shift =
-        fitsHeader(cells) || idColumn == 0 ? 0 : cells.values().size() - header.values().size();
+    int shift = fitsHeader(cells) || idColumn == 0 ? 0 : cells.values().size() - columnCount;
     return IntStream.rangeClosed(idColumn + Math.min(0, shift), idColumn + Math.max(0, shift))
         .filter(i -> idColumn != NO_COLUMN && i >= 0 && i < cells.values().size())
         .mapToObj(cells.values()::get)
@@ -271,7 +308,7 @@ final class CsvSource implements RowSource {
       return new Row.Rejected(
           cells.line(),
           "the row has %d values, but the header has %d; put quotes around a value that contains the delimiter"
-              .formatted(values.size(), header.values().size()));
+              .formatted(values.size(), columnCount));
     }
     String id = idColumn == NO_COLUMN ? null : values.get(idColumn);
     if (id != null && id.isEmpty()) {

@@ -19,6 +19,7 @@ final class DateProfile {
   private final SpellingTally dottedDates =
       new SpellingTally(List.of(DOTTED_DAY_FIRST, DOTTED_MONTH_FIRST));
   private final String columnName;
+  private final InputOptions options;
   private final @Nullable DateStyle customStyle;
   private final SpellingTally tally;
   private final boolean hasColumnPattern;
@@ -28,12 +29,14 @@ final class DateProfile {
   private @Nullable Example firstOtherSpelling;
   private @Nullable Example firstAmbiguousYear;
 
-  DateProfile(String columnName, SpellingOption<String> patterns) {
+  DateProfile(String columnName, InputOptions options) {
+    SpellingOption<String> patterns = options.parseDatePatterns();
+    this.options = options;
     this.columnName = columnName;
     String columnPattern = patterns.columnValues().get(columnName);
     hasColumnPattern = columnPattern != null;
     String pattern = columnPattern == null ? patterns.fileValue() : columnPattern;
-    customStyle = pattern == null ? null : new DateStyle(pattern);
+    customStyle = pattern == null ? null : new DateStyle(pattern, options.baseYear);
     List<DateStyle> otherStyles =
         columnPattern == null ? DateStyle.COMMON_STYLES : List.of(DateStyle.ISO);
     tally =
@@ -66,7 +69,7 @@ final class DateProfile {
       matchesCustomStyle = true;
       conflictsWithIso |= isoDate != null && !isoDate.equals(customDate);
       if (firstAmbiguousYear == null
-          && (customStyle.hasAmbiguousCentury(value.text())
+          && ((options.baseYear == null && customStyle.hasAmbiguousCentury(value.text()))
               || customStyle.lacksCentury(value.text()))) {
         firstAmbiguousYear = value;
       }
@@ -84,7 +87,9 @@ final class DateProfile {
     return matchesCustomStyle ? null : tally.resolveAmbiguity();
   }
 
-  /** Dotted dates are read day first, so this throws if more than typing errors disprove that. */
+  /**
+   * Dotted dates are read day first, which is ambiguous if more than typing errors disprove that.
+   */
   private void checkDottedDates() {
     Example ambiguousDate = dottedDates.getFirstAmbiguous();
     long dayFirstCount = dottedDates.countProofs(DOTTED_DAY_FIRST);
@@ -92,7 +97,7 @@ final class DateProfile {
     if (ambiguousDate != null
         && monthFirstCount > 0
         && !ColumnProfile.isPrevailing(dayFirstCount, dayFirstCount + monthFirstCount)) {
-      throw dottedDates.createAmbiguityError(columnName, ambiguousDate);
+      options.reportAmbiguity(dottedDates.createAmbiguityError(columnName, ambiguousDate));
     }
   }
 
@@ -103,10 +108,11 @@ final class DateProfile {
       return ValueParser.combine(List.of(tally.selectParser(columnName), DateStyle.ISO));
     }
     if (firstAmbiguousYear != null) {
-      throw Messages.createFileError(
-          firstAmbiguousYear.line(),
-          "column [%s] has %s, whose century is ambiguous; save the dates with four-digit years (yy in --date-format reads only 00 to 29, as 2000 to 2029)"
-              .formatted(columnName, Messages.quoteValue(firstAmbiguousYear.text())));
+      options.reportAmbiguity(
+          Messages.createFileError(
+              firstAmbiguousYear.line(),
+              "column [%s] has %s, whose century is ambiguous; use yy in --date-format, and pass the first of its 100 years, as in --base-year 1950 for 1950 to 2049"
+                  .formatted(columnName, Messages.quoteValue(firstAmbiguousYear.text()))));
     }
     Example contradiction =
         firstOtherSpelling == null && conflictsWithIso ? firstIsoOnly : firstOtherSpelling;

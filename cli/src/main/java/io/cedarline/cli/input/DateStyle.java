@@ -77,11 +77,14 @@ final class DateStyle implements Spelling {
   private final Format format;
 
   DateStyle(String pattern) {
+    this(pattern, null);
+  }
+
+  /** {@code baseYear} is the first of the 100 years that a two-digit year stands for. */
+  DateStyle(String pattern, @Nullable Integer baseYear) {
     this.pattern = pattern;
     format =
-        new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .appendPattern(pattern)
+        createBuilder(pattern, baseYear)
             .appendPattern("[ h:mm[:ss] a]")
             .optionalStart()
             .appendPattern("['T'][ ]H:mm[:ss]")
@@ -92,6 +95,24 @@ final class DateStyle implements Spelling {
             .toFormatter(Locale.ENGLISH)
             .withResolverStyle(ResolverStyle.STRICT)
             .toFormat();
+  }
+
+  private static DateTimeFormatterBuilder createBuilder(
+      String pattern, @Nullable Integer baseYear) {
+    DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+    if (baseYear == null) {
+      return builder.appendPattern(pattern);
+    }
+    String[] parts = TWO_DIGIT_YEAR.split(pattern, -1);
+    builder.appendPattern(parts[0]);
+    for (int i = 1; i < parts.length; i++) {
+      builder.appendValueReduced(ChronoField.YEAR_OF_ERA, 2, 2, baseYear).appendPattern(parts[i]);
+    }
+    return builder;
+  }
+
+  static boolean hasTwoDigitYear(String pattern) {
+    return TWO_DIGIT_YEAR.matcher(pattern).find();
   }
 
   @Override
@@ -130,7 +151,7 @@ final class DateStyle implements Spelling {
 
   /** Returns whether {@code text} is a date with a two-digit year from 30 to 99. */
   boolean hasAmbiguousCentury(String text) {
-    return TWO_DIGIT_YEAR.matcher(pattern).find()
+    return hasTwoDigitYear(pattern)
         && parseValue(text) instanceof TextNode date
         && AMBIGUOUS_YEAR.matcher(date.asText()).lookingAt();
   }

@@ -27,6 +27,11 @@ import picocli.CommandLine.Parameters;
 public final class InputOptions {
   static final String COLUMN_TYPE_OPTION = "--column-type";
 
+  static final String STRICT_QUOTES_OPTION = "--strict-quotes";
+  static final String BASE_YEAR_OPTION = "--base-year";
+
+  private static final int MIN_BASE_YEAR = 1000;
+  private static final int MAX_BASE_YEAR = 9900;
   private static final List<String> COLUMN_TYPES =
       List.of("text", "long", "double", "date", "boolean");
   private static final String GZIP_SUFFIX = ".gz";
@@ -82,6 +87,11 @@ public final class InputOptions {
   @Nullable Character delimiter;
 
   @Option(
+      names = STRICT_QUOTES_OPTION,
+      description = "For CSV: a quote at the start of a value is never literal, as in RFC 4180.")
+  boolean hasStrictQuotes;
+
+  @Option(
       names = NumberStyle.OPTION,
       paramLabel = "[COLUMN=]NAME",
       description =
@@ -98,6 +108,12 @@ public final class InputOptions {
   private List<String> dateFormats = new ArrayList<>();
 
   @Option(
+      names = BASE_YEAR_OPTION,
+      paramLabel = "YEAR",
+      description = "The first of the 100 years that yy in --date-format stands for.")
+  @Nullable Integer baseYear;
+
+  @Option(
       names = COLUMN_TYPE_OPTION,
       paramLabel = "[COLUMN=]TYPE",
       description =
@@ -105,12 +121,22 @@ public final class InputOptions {
               + " Repeatable. Default: the type that a column's values have.")
   private List<String> columnTypes = new ArrayList<>();
 
+  private Ambiguities ambiguities = new Ambiguities(() -> false);
   private @Nullable Path realPath;
   private @Nullable String formerAlias;
 
   /** Makes every pass read {@code path}, even if a symbolic link to it gets another target. */
   public void setRealPath(Path path) {
     realPath = path;
+  }
+
+  public void setAmbiguities(Ambiguities newAmbiguities) {
+    ambiguities = newAmbiguities;
+  }
+
+  /** If this returns, the caller continues with the reading of release 0.4.0. */
+  void reportAmbiguity(IllegalArgumentException error) {
+    ambiguities.reportError(error);
   }
 
   public Path getFile() {
@@ -182,7 +208,8 @@ public final class InputOptions {
         + "]"
         + (columnTypes.isEmpty()
             ? ""
-            : " with the column types " + parseColumnTypes().describeValues());
+            : " with the column types " + parseColumnTypes().describeValues())
+        + (baseYear == null ? "" : " with the base year " + baseYear);
   }
 
   /** Reads the whole file once, and calls {@code rowListener} for every row. */
@@ -193,11 +220,22 @@ public final class InputOptions {
     }
     if (!isCsv()
         && (delimiter != null
+            || hasStrictQuotes
             || !decimalSeparators.isEmpty()
             || !dateFormats.isEmpty()
             || !columnTypes.isEmpty())) {
       throw new IllegalArgumentException(
-          "--delimiter, --decimal-separator, --date-format and --column-type apply to CSV only");
+          "--delimiter, --strict-quotes, --decimal-separator, --date-format and --column-type apply"
+              + " to CSV only");
+    }
+    if (baseYear != null
+        && (baseYear < MIN_BASE_YEAR
+            || baseYear > MAX_BASE_YEAR
+            || dateFormats.stream().noneMatch(DateStyle::hasTwoDigitYear))) {
+      throw new IllegalArgumentException(
+          "%s (%d) must be from %d to %d, and needs a %s with yy"
+              .formatted(
+                  BASE_YEAR_OPTION, baseYear, MIN_BASE_YEAR, MAX_BASE_YEAR, DateStyle.OPTION));
     }
     try {
       return isCsv() ? new CsvSource(this, rowListener) : new NdjsonSource(this, rowListener);

@@ -7,6 +7,8 @@ final class Messages {
   static final String OBJECT_CONFLICT =
       "but a field cannot be both a value and an object; rename one, as with _ for the dot";
 
+  static final String NO_ROW_SUFFIX = ". No row was written.";
+
   private static final int MAX_VALUE_LENGTH = 80;
 
   private Messages() {}
@@ -20,6 +22,6 @@ final class Messages {
 
   /** Returns the exception for a defect that stops the load before any row is written. */
   static IllegalArgumentException createFileError(long line, String problem) {
-    return new IllegalArgumentException("line " + line + ": " + problem + ". No row was written.");
+    return new IllegalArgumentException("line " + line + ": " + problem + NO_ROW_SUFFIX);
   }
 }

@@ -17,6 +17,7 @@ final class BatchWriter {
   private final CheckpointStore store;
   private final IndexContents index;
   private final boolean storesProgress;
+  private final boolean hasOnlyOwnIds;
   private final BulkSender sender;
   private final SendOptions options;
   private final Consumer<Rejection> rejectionListener;
@@ -28,6 +29,7 @@ final class BatchWriter {
       CheckpointStore store,
       IndexContents index,
       boolean storesProgress,
+      boolean hasOnlyOwnIds,
       Checkpoint start,
       BulkSender sender,
       SendOptions options,
@@ -36,6 +38,7 @@ final class BatchWriter {
     this.store = store;
     this.index = index;
     this.storesProgress = storesProgress;
+    this.hasOnlyOwnIds = hasOnlyOwnIds;
     this.checkpoint = start;
     this.sender = sender;
     this.options = options;
@@ -103,7 +106,7 @@ final class BatchWriter {
   /** A resumed batch gets a new revision too, which stops any other command of this load. */
   private void storeBatch() throws IOException {
     if (storesProgress) {
-      checkpoint = checkpoint.advanceProgress();
+      checkpoint = checkpoint.advanceProgress(hasOnlyOwnIds);
       if (!index.tryStoreProgress(checkpoint.getRecord())) {
         throw new IOException(
             "another command has continued or restarted this load, or deleted its record, so this"

@@ -70,7 +70,7 @@ record Checkpoint(
   }
 
   /** Copies this checkpoint into its record, as the next revision of the progress. */
-  Checkpoint advanceProgress() {
+  Checkpoint advanceProgress(boolean hasOnlyOwnIds) {
     return withProgress(
         new LoadProgress(
             getRecord().getRevision() + 1,
@@ -82,7 +82,8 @@ record Checkpoint(
             counts.unchangedCount(),
             counts.rejectedCount(),
             counts.skippedCount(),
-            alias));
+            alias,
+            hasOnlyOwnIds));
   }
 
   /** Returns the stored form, whose record does not repeat the other fields. */

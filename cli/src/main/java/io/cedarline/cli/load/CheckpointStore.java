@@ -52,9 +52,13 @@ final class CheckpointStore implements AutoCloseable {
   /** Returns the {@link LoadState#alias} of the load of {@code contentHash}. It takes no lock. */
   static @Nullable String findAlias(Path indexDirectory, String contentHash) {
     Path path = indexDirectory.toAbsolutePath().resolve(contentHash + SUFFIX);
-    return Files.exists(path)
+    return hasCheckpoint(indexDirectory, contentHash)
         ? createFile(path, ObjectNode.class).read().at("/state/alias").textValue()
         : null;
+  }
+
+  static boolean hasCheckpoint(Path indexDirectory, String contentHash) {
+    return Files.exists(indexDirectory.resolve(contentHash + SUFFIX));
   }
 
   private static <T> AtomicFile<T> createFile(Path path, Class<T> type) {

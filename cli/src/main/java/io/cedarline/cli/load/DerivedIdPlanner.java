@@ -104,18 +104,22 @@ record DerivedIdPlanner(
     }
     boolean keepsIds = replaced != null && input.readsSameRecords(replaced.options());
     // Even options that may read other records can give a row the id of its earlier document.
+    boolean replacesRows =
+        replaced != null
+            && (!request.hasOptionsOf(replaced)
+                || !request.hasMappingsOf(replaced)
+                || (replaced.replacesRows() && !replaced.complete()));
+    // A restart that only creates the missing documents keeps the reading of the others.
     LoadRecord record =
-        request.createRecord(
-            replaced != null
-                && (!request.hasOptionsOf(replaced)
-                    || !request.hasMappingsOf(replaced)
-                    || (replaced.replacesRows() && !replaced.complete())));
+        replaced != null && !replacesRows
+            ? request.createUncheckedRecord(false)
+            : request.createRecord(replacesRows);
     long documentCount = index.countDocuments();
     if (replaced == null && documentCount > 0) {
       checkNoForgottenLoad();
     }
     LoadRecord unfinished =
-        others.stream().filter(other -> mayAddRows(history, other)).findFirst().orElse(null);
+        others.stream().filter(DerivedIdPlanner::mayAddRowsWithoutIds).findFirst().orElse(null);
     if ((documentCount > 0 || unfinished != null) && !keepsIds && !flags.appends) {
       throw new IllegalArgumentException(
           ("[%s] has rows without ids, and index [%s] has %s, so no row was written. Pass --append"
@@ -141,10 +145,11 @@ record DerivedIdPlanner(
     return history.createCheckpoint(request, record, Kind.UNRECORDED, replaced != null);
   }
 
-  /** A later version of a file with ids has replaced the remaining rows of the earlier one. */
-  private static boolean mayAddRows(LoadHistory history, LoadRecord load) {
+  /** Rows with ids are never compared with documents, so their order with others is free. */
+  private static boolean mayAddRowsWithoutIds(LoadRecord load) {
     return !load.complete()
-        && !(InputOptions.hasIdField(load.options()) && history.isReplaced(load));
+        && !InputOptions.hasIdField(load.options())
+        && (load.progress() == null || !load.progress().onlyOwnIds());
   }
 
   private IllegalArgumentException createUnfinishedLoadError(

@@ -9,6 +9,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.TimeValues;
 import io.cedarline.metadata.index.RecordLoads;
 import io.cedarline.metadata.state.LoadRecord;
@@ -48,6 +49,11 @@ record IndexContents(ApiClient client, RetryPolicy retryPolicy, String name, UUI
     return new Records(
         List.of(Json.MAPPER.treeToValue(body.path("loads"), LoadRecord[].class)),
         body.path("restored_from").valueStream().map(id -> UUID.fromString(id.asText())).toList());
+  }
+
+  boolean hasRecord(String contentHash) throws IOException {
+    return fetchFeatureLevel() >= FeatureLevel.THIRD
+        && fetchRecords().loads().stream().anyMatch(load -> load.sha256().equals(contentHash));
   }
 
   /** A change of the records got no answer from the metadata group, and may still apply. */

@@ -2,6 +2,7 @@ package io.cedarline.cli.load;
 
 import com.carrotsearch.hppc.BitSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.cli.input.Ambiguities;
 import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.input.RowSource;
 import io.cedarline.client.CedarlineClient;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -78,10 +80,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     RetryPolicy retryPolicy = RetryPolicy.withTimeout(sendOptions.retryTimeout);
     TargetIndex index = new TargetIndex(client, input.getIndex(), retryPolicy);
-    index
-        .findUuid()
-        .map(uuid -> CheckpointStore.findAlias(stateDirectory.resolve(uuid), file.contentHash()))
-        .ifPresent(input::setFormerAlias);
+    Ambiguities ambiguities = applyEarlierLoad(client, retryPolicy, index, file.contentHash());
     RowSource source = scanFile();
     TargetIndex.Description description = index.prepareIndex(definition, this::printWarning);
     Path indexDirectory = stateDirectory.resolve(description.uuid().toString());
@@ -91,7 +90,8 @@ public final class LoadCommand implements Callable<Integer> {
             input.describeOptions(),
             rowCount,
             repeatOptions,
-            () -> resolveMappings(index, description, source));
+            () -> resolveMappings(index, description, source),
+            ambiguities);
     IndexContents contents =
         new IndexContents(client, retryPolicy, description.name(), description.uuid());
     try (CheckpointStore store = new CheckpointStore(indexDirectory, file.contentHash())) {
@@ -131,6 +131,7 @@ public final class LoadCommand implements Callable<Integer> {
                 .formatted(checkpoint.getRecord().fileName()));
       } else {
         addNewFields(request);
+        ambiguities.reportWarning(this::printWarning);
         BulkSender sender =
             new BulkSender(
                 new CedarlineClient(client, retryPolicy),
@@ -142,6 +143,7 @@ public final class LoadCommand implements Callable<Integer> {
                 store,
                 contents,
                 start.isRecorded() && featureLevel >= FeatureLevel.FOURTH,
+                !source.needsIds(),
                 checkpoint,
                 sender,
                 sendOptions,
@@ -151,7 +153,17 @@ public final class LoadCommand implements Callable<Integer> {
             repeatOptions.allowsDuplicates && !checkpoint.mayHaveWritten()
                 ? new BitSet()
                 : repeatedRows.findLoadedKeyedLines();
-        checkpoint = loadRows(source, file, loadedLines, writer);
+        // The comparisons with the documents may have taken long.
+        sender.checkIndex();
+        checkpoint =
+            loadRows(
+                source,
+                loadedLines,
+                writer,
+                () -> {
+                  Uncheck.run(() -> planner.addMissingRecord(start));
+                  file.checkUnchanged();
+                });
       }
       index.refreshIndex();
       if (!isComplete || rejectedRows.hasPartialFile()) {
@@ -170,6 +182,30 @@ public final class LoadCommand implements Callable<Integer> {
       return reportOutcome(
           checkpoint, rejectedRows.getPath(), source.describeSubsetOptions(description.mappings()));
     }
+  }
+
+  /** Lets the scan read the file as an earlier load of {@code contentHash} did, if there is one. */
+  private Ambiguities applyEarlierLoad(
+      ApiClient client, RetryPolicy retryPolicy, TargetIndex index, String contentHash)
+      throws IOException {
+    TargetIndex.Description description = index.findDescription();
+    if (description == null) {
+      return new Ambiguities(() -> false);
+    }
+    Path indexDirectory = stateDirectory.resolve(description.uuid().toString());
+    String alias = CheckpointStore.findAlias(indexDirectory, contentHash);
+    if (alias != null && description.alias() == null) {
+      input.setFormerAlias(alias);
+    }
+    IndexContents contents =
+        new IndexContents(client, retryPolicy, description.name(), description.uuid());
+    Ambiguities ambiguities =
+        new Ambiguities(
+            () ->
+                CheckpointStore.hasCheckpoint(indexDirectory, contentHash)
+                    || Uncheck.getAsBoolean(() -> contents.hasRecord(contentHash)));
+    input.setAmbiguities(ambiguities);
+    return ambiguities;
   }
 
   private LoadMappings resolveMappings(
@@ -230,7 +266,7 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private Checkpoint loadRows(
-      RowSource source, FileSnapshot file, BitSet loadedLines, BatchWriter writer)
+      RowSource source, BitSet loadedLines, BatchWriter writer, Runnable batchPreparation)
       throws IOException {
     Checkpoint start = writer.getCheckpoint();
     if (start.endRow() > 0) {
@@ -243,7 +279,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
     try (ProgressBar progress = new ProgressBar(getErrorOutput(), "Loading", rowCount)) {
       int batchRowCount = sendOptions.bulkSize * sendOptions.concurrency;
-      new RowPipeline(start, loadedLines, writer, batchRowCount, file::checkUnchanged, progress)
+      new RowPipeline(start, loadedLines, writer, batchRowCount, batchPreparation, progress)
           .loadRows(source);
     }
     return writer.getCheckpoint();

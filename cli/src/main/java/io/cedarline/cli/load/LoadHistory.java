@@ -48,20 +48,6 @@ final class LoadHistory {
   }
 
   /**
-   * Returns whether other content was loaded later from each path of the load with {@code record}.
-   */
-  boolean isReplaced(LoadRecord record) {
-    Set<String> laterPaths = new TreeSet<>();
-    for (Checkpoint load : loads) {
-      if (load.getRecord().loadId().equals(record.loadId())) {
-        return !load.state().paths().isEmpty() && laterPaths.containsAll(load.state().paths());
-      }
-      laterPaths.addAll(load.state().paths());
-    }
-    return false;
-  }
-
-  /**
    * Returns how far the load with {@code record} has come, by the later of that record and its
    * checkpoint. If neither says so, it returns null for {@code --restart}, and otherwise throws.
    */

@@ -50,10 +50,11 @@ record LoadPlanner(
       if (records.loads().stream().anyMatch(record -> record.loadId().equals(loadId))) {
         return new Start(start.markRecorded(), true);
       }
-      Checkpoint recorded = start.getRecord().complete() ? start : prepareLoad(start, preparation);
       UUID lastId = LoadRecord.findLastId(records.loads());
       boolean isOptional =
           !needsRecord && records.loads().stream().noneMatch(request::hasContentOf);
+      Checkpoint recorded =
+          start.getRecord().complete() ? start : prepareLoad(start, preparation, isOptional);
       try {
         if (isOptional
             ? index.tryStoreRecord(recorded.getRecord(), lastId, OPTIONAL_RECORD_TIMEOUT)
@@ -69,7 +70,12 @@ record LoadPlanner(
     }
   }
 
-  private Checkpoint prepareLoad(Checkpoint start, IORunnable preparation) throws IOException {
+  /**
+   * An optional record has no progress. It may be stored after its request has timed out and rows
+   * were written, and another command would then resume before those.
+   */
+  private Checkpoint prepareLoad(Checkpoint start, IORunnable preparation, boolean isOptional)
+      throws IOException {
     request.file().checkUnchanged();
     preparation.run();
     Checkpoint prepared = start;
@@ -78,7 +84,20 @@ record LoadPlanner(
       prepared = start.withState(start.state().withRecord(start.getRecord(), Kind.RECORDED));
       store.writeCheckpoint(prepared);
     }
-    return featureLevel < FeatureLevel.FOURTH ? prepared : prepared.advanceProgress();
+    return featureLevel < FeatureLevel.FOURTH || isOptional
+        ? prepared
+        : prepared.advanceProgress(!needsRecord);
+  }
+
+  /** Tries once to record the load that began at {@code start}, if it began without a record. */
+  void addMissingRecord(Start start) throws IOException {
+    if (lacksOptionalRecord(start)) {
+      tryAddRecord(start.checkpoint().getRecord());
+    }
+  }
+
+  private boolean lacksOptionalRecord(Start start) {
+    return !start.isRecorded() && featureLevel >= FeatureLevel.THIRD && !needsRecord;
   }
 
   /** Gives the index the complete {@code record} of the load that began at {@code start}. */
@@ -90,7 +109,7 @@ record LoadPlanner(
             "all rows were sent, but another command has restarted this load or deleted its record."
                 + " If it had other options, the documents may be a mixture of both.");
       }
-    } else if (featureLevel >= FeatureLevel.THIRD && !needsRecord && !tryAddRecord(record)) {
+    } else if (lacksOptionalRecord(start) && !tryAddRecord(record)) {
       warnings.accept(
           "the index could not record this load, as without a metadata majority. Run the same"
               + " command again later; until then, another --state-directory would repeat the"
@@ -100,6 +119,9 @@ record LoadPlanner(
 
   private boolean tryAddRecord(LoadRecord record) throws IOException {
     List<LoadRecord> records = index.fetchRecords().loads();
+    if (records.contains(record)) {
+      return true;
+    }
     try {
       return records.stream()
               .noneMatch(

@@ -1,5 +1,6 @@
 package io.cedarline.cli.load;
 
+import io.cedarline.cli.input.Ambiguities;
 import io.cedarline.metadata.state.LoadRecord;
 import java.io.IOException;
 import java.util.UUID;
@@ -17,11 +18,20 @@ record LoadRequest(
     String options,
     long rowCount,
     RepeatOptions flags,
-    Supplier<LoadMappings> mappings) {
+    Supplier<LoadMappings> mappings,
+    Ambiguities ambiguities) {
   static final String RESTART_ADVICE =
       "--restart loads the whole file again: each row is then a new write and a new feed event";
 
+  /** Returns the record of a new load. Throws if the file is ambiguous. */
   LoadRecord createRecord(boolean replacesRows) {
+    // Resolving the mappings reports the ambiguous values.
+    LoadRecord record = createUncheckedRecord(replacesRows);
+    ambiguities.checkNewLoad();
+    return record;
+  }
+
+  LoadRecord createUncheckedRecord(boolean replacesRows) {
     return new LoadRecord(
         UUID.randomUUID(),
         file.contentHash(),

@@ -12,7 +12,6 @@ import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +65,10 @@ final class TargetIndex {
             "add the mappings of --mappings to index [" + name + "]");
       }
     }
-    JsonNode indices = fetchIndex().requireSuccess();
+    return parseDescription(fetchIndex().requireSuccess());
+  }
+
+  private Description parseDescription(JsonNode indices) {
     if (indices.size() != 1) {
       throw new IllegalArgumentException(
           "--index [" + name + "] names " + indices.size() + " indices, expected 1");
@@ -85,13 +87,10 @@ final class TargetIndex {
         new FieldMappings(index.path("mappings")));
   }
 
-  /** Returns empty unless the name is that of an existing index. */
-  Optional<String> findUuid() throws IOException {
+  /** Returns null if the index does not exist. */
+  @Nullable Description findDescription() throws IOException {
     ApiResponse response = fetchIndex();
-    return response.status() == 404
-        ? Optional.empty()
-        : Optional.ofNullable(
-            response.requireSuccess().path(name).at("/settings/index/uuid").textValue());
+    return response.status() == 404 ? null : parseDescription(response.requireSuccess());
   }
 
   /** Returns false if the index exists, as after a lost response. */

@@ -191,7 +191,12 @@ a~4471e2~4472               | {'a':'4471e2'}
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"12,500 | 10 | 12,50", "12.500 | 10 | 45.00", "12,499 | 100 | 12,49"})
+      value = {
+        "12,500 | 2 | 12,50",
+        "12,500 | 10 | 12,50",
+        "12.500 | 10 | 45.00",
+        "12,499 | 100 | 12,49"
+      })
   void aRareFractionDoesNotDivideItsColumn(String value, int rowCount, String mistypedValue) {
     String content = "a;b~" + (value + ";x~").repeat(rowCount) + mistypedValue + ";x";
     assertThatThrownBy(() -> readContent(content))
@@ -230,5 +235,19 @@ a~4471e2~4472               | {'a':'4471e2'}
         .isEqualTo("the same options plus --column-type 'b=text' --column-type 'c=double'");
     assertThat(readContent("a,b,c,d~3,1.10,NA,", "--column-type=b=text", "--column-type=c=double"))
         .containsExactly("index {} {'a':3,'b':'1.10'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "d/M/yy, 31/01/30, 1950, 2030-01-31",
+    "d/M/yy, 8/5/45, 1930, 1945-05-08",
+    "a=yyMMdd, 991231, 2000, 2099-12-31"
+  })
+  void aBaseYearSelectsTheCentury(String pattern, String cell, int baseYear, String expected)
+      throws IOException {
+    String option = "--base-year=" + baseYear;
+    assertThat(readContent("a~" + cell, "--date-format=" + pattern, option))
+        .containsExactly("index {} {'a':'" + expected + "'}");
+    assertThatThrownBy(() -> readContent("a~" + cell, option)).hasMessageContaining("with yy");
   }
 }

@@ -116,4 +116,37 @@ title,sku,price~lamp, red,A,5~b,B,1~c,C,1 | [red, A]
     assertThat(rows.subList(0, 2)).allMatch(row -> row.contains("would overwrite each other"));
     assertThat(rows.subList(2, 4)).allMatch(row -> row.startsWith("index"));
   }
+
+  @Test
+  void aDelimiterAtTheEndOfOnlyTheHeaderAllowsNoShiftedRow() throws IOException {
+    assertThat(readContent("sku,price,discount,~A,20,2~B,1,200,~C,30,"))
+        .satisfiesExactly(
+            row -> assertThat(row).isEqualTo("index {} {'sku':'A','price':20,'discount':2}"),
+            row -> assertThat(row).startsWith("line 3: the row has 4 values, but the header has 3"),
+            row -> assertThat(row).isEqualTo("index {} {'sku':'C','price':30}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b~", "a,b,~"})
+  void aSubsetOmitsTheSurplusDelimitersOfItsFormat(String header) throws IOException {
+    RowSource source = scanFile(writeContent(header + "1,2~3,400,,' '~" + "5,,~".repeat(20)));
+    List<String> records = new ArrayList<>();
+    source.readRows((_, text) -> records.add(text.formatRecord()));
+    assertThat(source.formatHeader() + String.join("", records.subList(0, 3)))
+        .isEqualTo("a,b\n1,2\n3,400,(surplus cell)\n5,\n");
+  }
+
+  @Test
+  void strictQuotesMakeWholeRowsOneValue() throws IOException {
+    String content = "sku;text~1;'Good~Pickup; no shipping'";
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readContent(content))
+        .withMessageContaining("--strict-quotes");
+    assertThat(readContent(content, "--strict-quotes"))
+        .containsExactly("index {} {'sku':1,'text':'Good\\nPickup; no shipping'}");
+    assertThat(
+            scanFile(writeContent("sku;text~0;'a; b'~1;'Good~Pickup; no shipping'"))
+                .describeSubsetOptions(new FieldMappings(parseJson(mappings))))
+        .endsWith("plus --strict-quotes");
+  }
 }

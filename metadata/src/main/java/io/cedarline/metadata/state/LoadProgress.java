@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyMillis the time in the idempotency keys of the rows in between
  * @param keyNonce makes those keys differ from any others
  * @param alias to which the rows in between were sent if they have their own keys, or null
+ * @param onlyOwnIds whether each row of the file has an id or a key
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record LoadProgress(
@@ -25,4 +26,5 @@ public record LoadProgress(
     long unchangedRows,
     long rejectedRows,
     long skippedRows,
-    @Nullable String alias) {}
+    @Nullable String alias,
+    boolean onlyOwnIds) {}

@@ -52,7 +52,7 @@ class RecordLoadsTest {
   }
 
   private static LoadProgress createProgress(long revision, long keyNonce) {
-    return new LoadProgress(revision, 0, 5, 1000, keyNonce, 0, 0, 0, 0, null);
+    return new LoadProgress(revision, 0, 5, 1000, keyNonce, 0, 0, 0, 0, null, false);
   }
 
   private void advanceLoad(LoadRecord record, LoadProgress progress) {

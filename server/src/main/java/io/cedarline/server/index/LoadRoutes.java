@@ -148,7 +148,8 @@ public record LoadRoutes(MetadataReader reader) {
             requireLong(options, "unchanged_rows", 0),
             requireLong(options, "rejected_rows", 0),
             requireLong(options, "skipped_rows", 0),
-            options.find("alias") == null ? null : requireShortString(options, "alias"));
+            options.find("alias") == null ? null : requireShortString(options, "alias"),
+            options.getBoolean("only_own_ids", false));
     options.rejectUnreadKeys();
     return progress;
   }
