@@ -3,9 +3,10 @@
 Found by a model tester of the fixes for disks, on real processes; see [its findings](../findings/final-fixes-disks.md).
 
 - **Symptom.** 22 of 36 documents of 10 KB in healthy shards got `no_quorum_exception`. 0.2.0 has it too.
-- **Cause.** `GetCoordinator.sendGets` repeats deferred gets only after all shards have finished, which is at the deadline.
-- **Fix.** None was tried.
-- **Test.** `replication/paused_shard_fails_other_gets.py` is expected to fail.
+- **Cause.** `GetCoordinator.sendGets` repeated deferred gets only after all shards had finished, which was at the deadline. Gets that a fence
+  had refused waited in the same way.
+- **Fix.** Both are repeated for each shard as soon as it has answered. Writes already did that.
+- **Tests.** `WriteCoordinatorTest.shardThatTimesOutFailsNoLargeGetOfAnotherShard` and `replication/paused_shard_fails_other_gets.py`.
+- **Cost.** None.
 
-`unavailable_shard_fails_other_gets.py` has passed since 0.4.0, because a shard that is known to lack a majority fails before the deadline. The cause is
-unchanged: with the node paused just before an `_mget` with `timeout=1s`, the same 22 of 36 gets fail.
+`unavailable_shard_fails_other_gets.py` had passed since 0.4.0 without the fix, because a shard that is known to lack a majority fails before the deadline.

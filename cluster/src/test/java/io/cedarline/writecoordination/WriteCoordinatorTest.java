@@ -302,6 +302,35 @@ class WriteCoordinatorTest {
   }
 
   @Test
+  void shardThatTimesOutFailsNoLargeGetOfAnotherShard() {
+    String source = "{" + " ".repeat(500_000) + "}";
+    SimulatedNode stalledLeader = cluster.awaitLeader(findShard("a"));
+    String healthyId =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "L" + number)
+            .filter(id -> cluster.awaitLeader(findShard(id)) != stalledLeader)
+            .findFirst()
+            .orElseThrow();
+    ClusterNode coordinator = cluster.awaitLeader(findShard(healthyId)).getProcess();
+    cluster.await(write(coordinator, createIndexItem("items", healthyId, source, null)));
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet ->
+                packet.rpcName().equals("document.get")
+                    && packet.sender().equals(stalledLeader.getId()));
+    List<GetItem> items = List.of(new GetItem("items", "a"), new GetItem("items", healthyId));
+
+    List<GetResult> results =
+        cluster.await(
+            coordinator.getDocuments().getDocuments(items, Duration.ofSeconds(1), _ -> {}));
+
+    assertThat(results.getFirst().failure().getType().status()).isEqualTo(503);
+    assertThat(results.getLast().failure()).isNull();
+    assertThat(results.getLast().document().source()).hasSize(source.length());
+  }
+
+  @Test
   void unknownOutcomeGets500WithoutAClientKeyAnd504WithOne() {
     ClusterNode coordinator = getFollowers("a").getFirst().getProcess();
     cluster

@@ -20,10 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Reads documents from their shard leaders. Thread-safe. */
 record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory directory) {
@@ -31,8 +29,8 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
   private static final int ITEM_BYTES = 256;
 
   /**
-   * One document of a request, which stores its answer in {@code results[position]}, or adds itself
-   * to {@code deferredGets} with the allowance that it needs.
+   * One document of a request, which stores its answer in {@code results[position]}, or the get
+   * with the allowance that it needs in {@code deferredGets[position]}.
    */
   private record PendingGet(
       IndexMetadata index,
@@ -41,7 +39,7 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
       int byteAllowance,
       GetResult[] results,
       int position,
-      Queue<PendingGet> deferredGets)
+      PendingGet[] deferredGets)
       implements ShardBatches.Part<DocumentProtocol.Get, DocumentRead> {
 
     @Override
@@ -68,7 +66,7 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
             results[position] = new GetResult(index.name(), id, null, null);
         // The margin lets the next attempt succeed although the document grows meanwhile.
         case DocumentRead.Deferred(int byteCount) ->
-            deferredGets.add(
+            deferredGets[position] =
                 new PendingGet(
                     index,
                     stateVersion,
@@ -76,12 +74,16 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
                     byteCount + byteCount / 8,
                     results,
                     position,
-                    deferredGets));
+                    deferredGets);
       }
     }
 
+    boolean isDeferred() {
+      return results[position] == null;
+    }
+
     boolean isFenced() {
-      CedarlineException failure = results[position].failure();
+      CedarlineException failure = isDeferred() ? null : results[position].failure();
       return failure != null && Fences.isStaleResolution(failure.getType());
     }
 
@@ -109,17 +111,13 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
     return CompletableFuture.allOf(indices.values().toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
         .thenApply(_ -> prepareGets(items, indices, results))
-        .thenCompose(
-            gets ->
-                sendGets(gets, deadline, memory)
-                    .thenCompose(_ -> repeatFencedGets(items, gets, deadline, memory)))
+        .thenCompose(gets -> sendGets(items, gets, deadline, memory))
         .thenApply(_ -> Arrays.asList(results));
   }
 
   /** Resolves and sends again what a fence refused. Without a newer state, the refusals stand. */
   private CompletableFuture<Void> repeatFencedGets(
-      List<GetItem> items, List<PendingGet> gets, Deadline deadline, MemoryReservation memory) {
-    List<PendingGet> refused = gets.stream().filter(PendingGet::isFenced).toList();
+      List<GetItem> items, List<PendingGet> refused, Deadline deadline, MemoryReservation memory) {
     if (refused.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -145,18 +143,37 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Reserves the allowances of {@code gets}, sends them, and repeats those that were deferred. */
+  /**
+   * Reserves the allowances of {@code gets} and sends them. Each shard's deferred and fenced gets
+   * are repeated once it has answered, because another shard may take until {@code deadline}.
+   */
   private CompletableFuture<Void> sendGets(
-      List<PendingGet> gets, Deadline deadline, MemoryReservation memory) {
+      List<GetItem> items, List<PendingGet> gets, Deadline deadline, MemoryReservation memory) {
     if (gets.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     memory.reserve(gets.stream().mapToLong(get -> (long) ITEM_BYTES + get.byteAllowance).sum());
-    Queue<PendingGet> deferredGets = gets.getFirst().deferredGets;
-    deferredGets.clear();
-    return new ShardBatches<>(directory, DocumentProtocol.GET, deadline)
-        .sendAll(gets, false)
-        .thenCompose(_ -> sendGets(List.copyOf(deferredGets), deadline, memory));
+    var batches = new ShardBatches<>(directory, DocumentProtocol.GET, deadline);
+    return CompletableFuture.allOf(
+        batches.groupByShard(gets, false).entrySet().stream()
+            .map(
+                batch ->
+                    batches
+                        .sendBatch(batch.getKey(), batch.getValue(), false)
+                        .thenCompose(_ -> repeatGets(items, batch.getValue(), deadline, memory)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> repeatGets(
+      List<GetItem> items, List<PendingGet> batch, Deadline deadline, MemoryReservation memory) {
+    List<PendingGet> refused = batch.stream().filter(PendingGet::isFenced).toList();
+    List<PendingGet> deferred =
+        batch.stream()
+            .filter(PendingGet::isDeferred)
+            .map(get -> get.deferredGets[get.position])
+            .toList();
+    return sendGets(items, deferred, deadline, memory)
+        .thenCompose(_ -> repeatFencedGets(items, refused, deadline, memory));
   }
 
   private static List<PendingGet> prepareGets(
@@ -164,7 +181,7 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
       Map<String, CompletableFuture<Resolved<IndexMetadata>>> indices,
       GetResult[] results) {
     List<PendingGet> gets = new ArrayList<>(items.size());
-    Queue<PendingGet> deferredGets = new ConcurrentLinkedQueue<>();
+    PendingGet[] deferredGets = new PendingGet[items.size()];
     int totalBytes = DocumentRead.estimateByteCount(items.size());
     for (int i = 0; i < items.size(); i++) {
       GetItem item = items.get(i);
