@@ -142,11 +142,15 @@ final class WriteAheadLog implements AutoCloseable {
               || bodies.values().stream()
                   .limit(MAX_EXAMINED_PADDING_COUNT)
                   .anyMatch(body -> hasPaddingMark(reader, body, file.getSize()));
+      NavigableSet<Long> unreadableOffsets = new TreeSet<>(reader.listUnreadableOffsets());
+      if (excludesWrappedSuccessor(bodies, sequence, file.getSize())) {
+        unreadableOffsets.remove(0L);
+      }
       return new Replay(
           sequence,
           bodies.higherKey(sequence + 1) != null,
           reader.listUnreadableOffsets(),
-          mayHoldSuccessor(new TreeSet<>(reader.listUnreadableOffsets()), bodies, sequence),
+          mayHoldSuccessor(unreadableOffsets, bodies, sequence),
           wasFilled && mayHoldSuccessor(scan.listMissingOffsets(file.getSize()), bodies, sequence),
           scan.isComplete());
     }
@@ -156,6 +160,19 @@ final class WriteAheadLog implements AutoCloseable {
     return body.getPaddedEnd() > body.offset() + body.length()
         && body.getPaddedEnd() <= fileSize
         && reader.readBytes(body.getPaddedEnd() - 1, 1)[0] == PADDING_MARK;
+  }
+
+  /**
+   * Returns whether no frame after {@code sequence} was completed at offset 0. It would have been
+   * longer than the rest of the ring, and have overwritten every header within that length.
+   */
+  private static boolean excludesWrappedSuccessor(
+      NavigableMap<Long, Body> bodies, long sequence, long fileSize) {
+    Body last = bodies.get(sequence);
+    return last != null
+        && bodies.higherKey(sequence) == null
+        && bodies.values().stream()
+            .anyMatch(body -> body.offset() < fileSize - SECTOR_BYTES - last.getPaddedEnd());
   }
 
   /**

@@ -15,6 +15,7 @@ import io.cedarline.storage.disk.DiskFile;
 import io.cedarline.storage.disk.SimulatedCrashError;
 import io.cedarline.storage.disk.SimulatedDisk;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -80,6 +81,32 @@ final class LogDamageTest {
     fixture.disk = fixture.disk.copy();
     restart();
     assertThat(log.getLastIndex()).isEqualTo(3);
+  }
+
+  /** The last frame takes every position of a ring of 63 sectors, and wraps at some. */
+  @ParameterizedTest
+  @CsvSource({"100", "2000"})
+  void unreadableFirstSectorPreventsAStartOnlyIfItMayHoldANeededFrame(int lastEntryBytes) {
+    List<Integer> refusedCounts = new ArrayList<>();
+    for (int entryCount = 20; entryCount < 90; entryCount++) {
+      LogFixture node = new LogFixture(1);
+      node.openStore();
+      GroupLog group = node.createGroup(SHARD);
+      node.appendEntries(group, entryCount);
+      node.runBackgroundWork();
+      node.scheduler.awaitResult(LogFixture.submitEntry(group, lastEntryBytes));
+      node.disk.failReads(WAL, 0);
+      node.bootId = new UUID(0, 2);
+      try {
+        node.restartProcess();
+      } catch (CorruptDataException _) {
+        refusedCounts.add(entryCount);
+        node.disk = node.disk.copy();
+        node.restartProcess();
+      }
+      assertThat(node.getGroup(SHARD).getLastIndex()).isEqualTo(entryCount + 1);
+    }
+    assertThat(refusedCounts).hasSizeBetween(1, 30);
   }
 
   @Test
