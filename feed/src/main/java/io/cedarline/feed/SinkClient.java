@@ -14,8 +14,17 @@ public interface SinkClient {
   /**
    * Completes within a bounded time, with one result per batch or with a failure. After a failure,
    * the sink may have appended the batches, or may still do so.
+   *
+   * @param timeoutFactor multiplies the client's timeout, after which the failure has a {@link
+   *     java.util.concurrent.TimeoutException} as its cause
    */
-  CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request);
+  CompletableFuture<List<BatchResult>> append(
+      SinkConfig sink, AppendRequest request, int timeoutFactor);
+
+  /** Appends with the client's own timeout. */
+  default CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request) {
+    return append(sink, request, 1);
+  }
 
   /** Reads the whole cursor of {@code feed}, with position 0 where the sink has none. */
   default CompletableFuture<BatchResult> fetchCursor(SinkConfig sink, FeedId feed) {

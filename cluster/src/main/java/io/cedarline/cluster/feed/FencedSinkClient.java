@@ -25,7 +25,8 @@ import java.util.concurrent.CompletableFuture;
 record FencedSinkClient(SinkClient client, MetadataClient metadata, Fences fences, Clock clock)
     implements SinkClient {
   @Override
-  public CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request) {
+  public CompletableFuture<List<BatchResult>> append(
+      SinkConfig sink, AppendRequest request, int timeoutFactor) {
     ClusterState state = metadata.getState();
     UUID consumerUuid = request.feed().consumerUuid();
     Optional<ConsumerConfig> sender =
@@ -46,7 +47,7 @@ record FencedSinkClient(SinkClient client, MetadataClient metadata, Fences fence
     }
     boolean allowed =
         sender.filter(consumer -> !consumer.paused() && sink.equals(consumer.sink())).isPresent();
-    return allowed ? client.append(sink, request) : createRefusal();
+    return allowed ? client.append(sink, request, timeoutFactor) : createRefusal();
   }
 
   /** The publisher tries again, with the consumers of the newer state. */

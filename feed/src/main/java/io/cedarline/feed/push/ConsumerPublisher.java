@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -275,11 +276,18 @@ final class ConsumerPublisher implements RequestBudget.Holder {
     List<ShardDelivery> senders = items.stream().map(Item::delivery).toList();
     boolean backlogged = collector.isBacklogged();
     int eventByteCount = collector.getByteCount();
+    int largestEventBytes =
+        items.stream()
+            .flatMap(item -> item.batch().events().stream())
+            .mapToInt(event -> event.length)
+            .max()
+            .orElse(0);
+    int timeoutFactor = sizeLimit.getTimeoutFactor(largestEventBytes);
     CompletableFuture<BatchCollector> nextCollection = backlogged ? collectAhead(items) : null;
     long startNanos = runtime.getClock().getNanoTime();
     // The client encodes on the calling thread, which must not be the loop that consumers share.
     CompletableFuture.completedFuture(request)
-        .thenComposeAsync(each -> sinkClient.append(sink, each), renderer)
+        .thenComposeAsync(each -> sinkClient.append(sink, each, timeoutFactor), renderer)
         .whenComplete(
             (results, failure) ->
                 loop.execute(
@@ -287,11 +295,14 @@ final class ConsumerPublisher implements RequestBudget.Holder {
                       Duration duration =
                           Duration.ofNanos(runtime.getClock().getNanoTime() - startNanos);
                       if (failure == null) {
-                        sizeLimit.recordSuccess(eventByteCount, duration);
+                        sizeLimit.recordSuccess(eventByteCount, largestEventBytes, duration);
                         handleResults(senders, results);
                         continueDelivery(results, backlogged, nextCollection);
                       } else {
                         discardCollection(nextCollection);
+                        if (Futures.unwrap(failure).getCause() instanceof TimeoutException) {
+                          sizeLimit.recordTimeout(eventByteCount, largestEventBytes);
+                        }
                         handleFailure(senders, failure, eventByteCount, duration);
                       }
                       budget.release(this, byteCount);

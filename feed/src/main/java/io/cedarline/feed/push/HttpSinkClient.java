@@ -65,15 +65,18 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<List<BatchResult>> append(SinkConfig sink, AppendRequest request) {
+  public CompletableFuture<List<BatchResult>> append(
+      SinkConfig sink, AppendRequest request, int timeoutFactor) {
     try {
-      return sendRequest(cipher.decryptCredentials(sink), request);
+      return sendRequest(
+          cipher.decryptCredentials(sink), request, timeout.multipliedBy(timeoutFactor));
     } catch (CedarlineException e) {
       return CompletableFuture.failedFuture(createError(sink, e.getReason()));
     }
   }
 
-  private CompletableFuture<List<BatchResult>> sendRequest(SinkConfig sink, AppendRequest request) {
+  private CompletableFuture<List<BatchResult>> sendRequest(
+      SinkConfig sink, AppendRequest request, Duration requestTimeout) {
     URI uri = URI.create(sink.toAppendUri().toASCIIString());
     byte[] body = AppendRequestJson.encode(request);
     FullHttpRequest httpRequest =
@@ -88,17 +91,22 @@ public final class HttpSinkClient implements SinkClient, AutoCloseable {
       httpRequest.headers().set(HttpHeaderNames.AUTHORIZATION, sink.authorization());
     }
     return connections
-        .sendRequest(uri, httpRequest, timeout)
+        .sendRequest(uri, httpRequest, requestTimeout)
         .handle(
             (response, failure) -> {
               if (failure != null) {
-                throw createError(sink, describeFailure(Futures.unwrap(failure)));
+                Throwable cause = Futures.unwrap(failure);
+                CedarlineException error =
+                    createError(sink, describeFailure(cause, requestTimeout));
+                throw cause instanceof TimeoutException
+                    ? new CedarlineException(SINK_FAILED, error.getReason(), cause)
+                    : error;
               }
               return parseResponse(sink, request, response);
             });
   }
 
-  private String describeFailure(Throwable cause) {
+  private static String describeFailure(Throwable cause, Duration timeout) {
     return switch (cause) {
       case TimeoutException _ -> "no response within " + timeout.toMillis() + " ms";
       case ConnectException _ -> "cannot connect; the sink is down, or its host or port is wrong";

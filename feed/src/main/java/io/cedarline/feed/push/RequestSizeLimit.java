@@ -3,8 +3,8 @@ package io.cedarline.feed.push;
 import java.time.Duration;
 
 /**
- * The bytes of events that one request to a sink may carry, so that it passes a slow link within
- * its timeout. The feed loop owns it.
+ * Fits the requests to a sink to a slow link: it limits their bytes, and extends the timeout for an
+ * event that is too large by itself. The feed loop owns it.
  */
 final class RequestSizeLimit {
   /** Three quarters of the timeout of {@link HttpSinkClient}. */
@@ -15,9 +15,22 @@ final class RequestSizeLimit {
 
   private int maxByteCount = MAX_BYTE_COUNT;
   private boolean hasLargeRequestFailed;
+  private int timeoutFactor = 1;
 
   int getMaxByteCount() {
     return maxByteCount;
+  }
+
+  /** An event gets at most one timeout for each {@link #MIN_BYTE_COUNT} of its size. */
+  int getTimeoutFactor(int largestEventBytes) {
+    return Math.clamp(Math.ceilDiv(largestEventBytes, MIN_BYTE_COUNT), 1, timeoutFactor);
+  }
+
+  /** Doubles the timeout of large events if no lower limit could halve the request. */
+  void recordTimeout(int byteCount, int largestEventBytes) {
+    if (largestEventBytes > Math.max(MIN_BYTE_COUNT, byteCount / 2)) {
+      timeoutFactor = Math.max(timeoutFactor, 2 * getTimeoutFactor(largestEventBytes));
+    }
   }
 
   /** Halves the limit if two large requests in a row have failed, so that size may be the cause. */
@@ -31,8 +44,14 @@ final class RequestSizeLimit {
     hasLargeRequestFailed = true;
   }
 
-  /** Raises the limit to what would take {@link #TARGET_DURATION}, at most twice the request. */
-  void recordSuccess(int byteCount, Duration duration) {
+  /**
+   * Raises the limit to what would take {@link #TARGET_DURATION}, at most twice the request, and
+   * lowers the timeout to what a large event has needed.
+   */
+  void recordSuccess(int byteCount, int largestEventBytes, Duration duration) {
+    if (largestEventBytes > MIN_BYTE_COUNT) {
+      timeoutFactor = Math.clamp(duration.dividedBy(TARGET_DURATION) + 1, 1, timeoutFactor);
+    }
     hasLargeRequestFailed &= byteCount <= MIN_BYTE_COUNT;
     double factor = Math.min(2, (double) TARGET_DURATION.toNanos() / duration.toNanos());
     maxByteCount = Math.clamp((long) (byteCount * factor), maxByteCount, MAX_BYTE_COUNT);

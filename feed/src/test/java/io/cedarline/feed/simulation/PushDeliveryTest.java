@@ -134,6 +134,14 @@ class PushDeliveryTest {
   }
 
   @Test
+  void timeoutGrowsUntilALargeEventPassesASlowLink() {
+    topic.setMaxRequestBytes(400_000);
+    cluster.commitEvent("L1", Origin.CLIENT, 2_000_000);
+    cluster.commitEvent("L1", Origin.CLIENT, 0);
+    cluster.assertDeliveredExactly(pricing);
+  }
+
+  @Test
   void transientSinkErrorsDoNotReorderAHotDocument() {
     topic.setFaultRate(0.25);
     for (int i = 0; i < 2000; i++) {

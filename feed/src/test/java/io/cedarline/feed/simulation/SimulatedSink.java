@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 
 /**
@@ -74,7 +75,7 @@ public final class SimulatedSink {
       dropsAppends = true;
     }
 
-    /** Lets each larger request time out, as a slow link does. */
+    /** Sets the bytes that pass within the default timeout, as a slow link does. */
     public void setMaxRequestBytes(int newMaxRequestBytes) {
       maxRequestBytes = newMaxRequestBytes;
     }
@@ -185,11 +186,12 @@ public final class SimulatedSink {
 
   /** Returns the client of one process. Its requests still arrive after it has crashed. */
   public SinkClient createClient(SimulatedRuntime runtime) {
-    return (sink, request) -> sendRequest(runtime, getTopic(sink.topic()), request);
+    return (sink, request, timeoutFactor) ->
+        sendRequest(runtime, getTopic(sink.topic()), request, timeoutFactor);
   }
 
   private CompletableFuture<List<BatchResult>> sendRequest(
-      SimulatedRuntime runtime, Topic topic, AppendRequest request) {
+      SimulatedRuntime runtime, Topic topic, AppendRequest request, int timeoutFactor) {
     topic.requests.add(request);
     if (topic.failsNextRequest) {
       topic.failsNextRequest = false;
@@ -198,10 +200,14 @@ public final class SimulatedSink {
     byte[] body = AppendRequestJson.encode(request);
     CompletableFuture<List<BatchResult>> future = new CompletableFuture<>();
     scheduler.schedule(
-        CLIENT_TIMEOUT,
-        () -> runtime.runTask(() -> future.completeExceptionally(new IOException("timeout"))));
+        CLIENT_TIMEOUT.multipliedBy(timeoutFactor),
+        () ->
+            runtime.runTask(
+                () ->
+                    future.completeExceptionally(
+                        new IOException("timeout", new TimeoutException()))));
     if (!topic.reachable
-        || body.length > topic.maxRequestBytes
+        || body.length > (long) topic.maxRequestBytes * timeoutFactor
         || (topic.dropsAppends
             && request.batches().stream().anyMatch(batch -> !batch.events().isEmpty()))
         || drawFault(topic)) {
