@@ -592,6 +592,39 @@ class RestoreIT {
   }
 
   @Test
+  void consumersShareTheRestoredEventsAndKeepTheirOwnCursors() throws Exception {
+    putInSource("/common", "{'settings':{'number_of_shards':3},'mappings':{'dynamic':false}}");
+    List<String> names = List.of("common-0", "common-1", "common-2");
+    for (int i = 0; i < 30; i++) {
+      if (i % 5 == 0 && i / 5 < names.size()) {
+        putInSource("/_feed/" + names.get(i / 5), "{'index':'common'}");
+      }
+      putInSource("/common/_doc/" + i % 15, "{'text':'" + "x".repeat(40_000) + "'}");
+    }
+    long sourceBytes = getRetainedBytes(source, names.getFirst());
+
+    copyIndices("common", "--shards=2");
+
+    assertThat(getRetainedBytes(target, names.getFirst()))
+        .isBetween(sourceBytes / 2, sourceBytes * 3 / 2);
+    for (String name : names) {
+      resumeConsumers(name);
+      String request = "{'max_events':" + (1 + 4 * names.indexOf(name)) + "}";
+      String cursor = "{'cursor':" + readFeed(source, name, request).path("cursor") + "}";
+      assertThat(readFeed(target, name, cursor).path("events"))
+          .isNotEmpty()
+          .containsExactlyInAnyOrderElementsOf(readFeed(source, name, cursor).path("events"));
+    }
+  }
+
+  private static long getRetainedBytes(TestCluster cluster, String consumer) throws IOException {
+    return send(cluster, "GET", "/_feed/" + consumer, null)
+        .requireSuccess()
+        .path("retained_bytes")
+        .asLong();
+  }
+
+  @Test
   void sinkReceivesOnlyTheRestoredEventsThatItLacks() throws Exception {
     putInSource("/pushed", "{'settings':{'number_of_shards':2}}");
     Map<String, FeedReader> topics = new TreeMap<>();

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.shard.backup.BackupRows;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -191,19 +192,49 @@ final class BackupDirectory {
   }
 
   void readPart(int indexNumber, int partNumber, PageSink sink) throws IOException {
-    String name = formatPartName(indexNumber, partNumber);
-    try (InputStream file = Files.newInputStream(directory.resolve(name));
-        DataInputStream input = new DataInputStream(new GZIPInputStream(file, BUFFER_BYTES))) {
-      for (int length = input.readInt(); length != 0; length = input.readInt()) {
+    try (PartReader reader = openPart(indexNumber, partNumber)) {
+      for (byte[] page = reader.readPage(); page != null; page = reader.readPage()) {
+        sink.acceptPage(page);
+      }
+    }
+  }
+
+  PartReader openPart(int indexNumber, int partNumber) throws IOException {
+    return new PartReader(formatPartName(indexNumber, partNumber));
+  }
+
+  /** An open part. One thread owns an instance. */
+  final class PartReader implements PageSource, Closeable {
+    private final String name;
+    private final InputStream file;
+    private @Nullable DataInputStream input;
+
+    private PartReader(String name) throws IOException {
+      this.name = name;
+      file = Files.newInputStream(directory.resolve(name));
+    }
+
+    @Override
+    public byte @Nullable [] readPage() throws IOException {
+      try {
+        if (input == null) {
+          input = new DataInputStream(new GZIPInputStream(file, BUFFER_BYTES));
+        }
+        int length = input.readInt();
         if (length < 0 || length > BackupRows.MAX_BYTE_COUNT) {
           throw createDamageError(name, "has a page of " + length + " bytes");
         }
         byte[] page = new byte[length];
         input.readFully(page);
-        sink.acceptPage(page);
+        return length == 0 ? null : page;
+      } catch (EOFException _) {
+        throw createDamageError(name, "ends before its last page");
       }
-    } catch (EOFException _) {
-      throw createDamageError(name, "ends before its last page");
+    }
+
+    @Override
+    public void close() throws IOException {
+      IOUtils.close(input, file);
     }
   }
 

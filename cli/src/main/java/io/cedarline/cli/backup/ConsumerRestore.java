@@ -13,12 +13,16 @@ import io.cedarline.feed.FeedErrors;
 import io.cedarline.feed.FeedTimeline;
 import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.event.Event;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.UUID;
+import org.apache.lucene.util.IOUtils;
 
 /** Creates the consumers of a backup again, paused, so that none continues over a gap unnoticed. */
 final class ConsumerRestore {
@@ -103,51 +107,63 @@ final class ConsumerRestore {
     }
   }
 
-  /** Sends one page at a time, because a shard recognizes a repeated page by its number. */
-  void importEvents(BackupDirectory directory, int indexNumber, String indexUuid)
+  /**
+   * From feature level 4, an event that several consumers await is logged once, as in the source.
+   */
+  void importEvents(BackupDirectory directory, int indexNumber, String indexUuid, int featureLevel)
       throws IOException {
-    for (JsonNode consumer : consumers) {
-      if (index.countEvents(consumer) > 0) {
-        JsonNode uuid =
-            transfer
-                .sendRequest("GET", "/_feed/" + ApiClient.encodeComponent(getName(consumer)), null)
-                .path("uuid");
-        JsonNode feed = index.findFeed(consumer);
-        RangePositions backlogStart = parseBacklogStart(feed);
-        directory.readPart(
-            indexNumber,
-            feed.path("part_number").asInt(),
-            page -> {
-              List<Event> events = selectUnacknowledgedEvents(page, backlogStart);
-              if (!events.isEmpty()) {
-                transfer.sendRequest(
-                    "POST",
-                    "/_restore/" + indexUuid + "/_events",
-                    Map.of(
-                        "consumer_uuid",
-                        uuid,
-                        "number",
-                        ++pageNumber,
-                        "page",
-                        BackupEvents.encode(events)));
-                eventCountsByName.merge(getName(consumer), (long) events.size(), Long::sum);
-              }
-            });
+    Map<String, BacklogMerger.Backlog> backlogsByName = new LinkedHashMap<>();
+    List<BackupDirectory.PartReader> parts = new ArrayList<>();
+    try (Closeable _ = () -> IOUtils.close(parts)) {
+      for (JsonNode consumer : consumers) {
+        if (index.countEvents(consumer) > 0) {
+          parts.add(
+              directory.openPart(
+                  indexNumber, index.findFeed(consumer).path("part_number").asInt()));
+          backlogsByName.put(getName(consumer), createBacklog(consumer, parts.getLast()));
+        }
+      }
+      if (featureLevel >= FeatureLevel.FOURTH) {
+        sendBacklogs(indexUuid, List.copyOf(backlogsByName.values()));
+      } else {
+        for (BacklogMerger.Backlog backlog : backlogsByName.values()) {
+          sendBacklogs(indexUuid, List.of(backlog));
+        }
       }
     }
+    backlogsByName.forEach((name, backlog) -> eventCountsByName.put(name, backlog.getEventCount()));
+    eventCountsByName.values().removeIf(eventCount -> eventCount == 0);
   }
 
-  /**
-   * An acknowledgement during the backup raises {@code backlogStart} above pages that are already
-   * written, and the backup then lacks the events between them and that position.
-   */
-  private static List<Event> selectUnacknowledgedEvents(byte[] page, RangePositions backlogStart) {
-    return BackupEvents.decode(page).stream()
-        .filter(
-            event ->
-                Objects.requireNonNull(event.source()).positions().getLast().sequence()
-                    >= backlogStart.findPosition(event.hash()).orElse(0))
-        .toList();
+  private BacklogMerger.Backlog createBacklog(JsonNode consumer, BackupDirectory.PageSource pages)
+      throws IOException {
+    JsonNode feed = index.findFeed(consumer);
+    JsonNode status =
+        transfer.sendRequest("GET", "/_feed/" + ApiClient.encodeComponent(getName(consumer)), null);
+    return new BacklogMerger.Backlog(
+        UUID.fromString(status.path("uuid").asText()),
+        pages,
+        parseBacklogStart(feed),
+        feed.path("timelines")
+            .valueStream()
+            .map(timeline -> FeedTimeline.decode(timeline.asText()).range())
+            .toList());
+  }
+
+  /** Sends one page at a time, because a shard recognizes a repeated page by its number. */
+  private void sendBacklogs(String indexUuid, List<BacklogMerger.Backlog> backlogs)
+      throws IOException {
+    BacklogMerger merger = new BacklogMerger(backlogs);
+    for (List<Event> page = merger.readPage(); !page.isEmpty(); page = merger.readPage()) {
+      ObjectNode body = Json.MAPPER.createObjectNode().put("number", ++pageNumber);
+      if (backlogs.size() == 1) {
+        body.put("consumer_uuid", backlogs.getFirst().getConsumerUuid().toString())
+            .put("page", BackupEvents.encode(page));
+      } else {
+        body.put("page", BackupEvents.encodeWithRecipients(page));
+      }
+      transfer.sendRequest("POST", "/_restore/" + indexUuid + "/_events", body);
+    }
   }
 
   private static RangePositions parseBacklogStart(JsonNode feed) {

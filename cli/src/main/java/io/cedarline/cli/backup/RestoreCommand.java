@@ -213,7 +213,7 @@ public final class RestoreCommand implements Callable<Integer> {
     for (IndexRestore restore : restores) {
       restore.consumers().createConsumers();
       if (newName == null) {
-        restore.consumers().importEvents(directory, restore.number(), restore.uuid());
+        restore.consumers().importEvents(directory, restore.number(), restore.uuid(), featureLevel);
         restore.restoreReferences(Instant.parse(manifest.endTime()), featureLevel);
       }
     }

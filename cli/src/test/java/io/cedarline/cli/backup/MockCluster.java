@@ -70,6 +70,8 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
           case "/items/_loads", "/offers/_loads" -> "{'loads': []}";
           case "/items/_restore" -> "{'uuid': 'target'}";
           case "/offers/_restore" -> "{'uuid': 'second-target'}";
+          case String _ when path.startsWith("/_feed/") ->
+              "{'uuid': '%s'}".formatted(UUID.nameUUIDFromBytes(path.getBytes(UTF_8)));
           default -> "{}";
         };
     try (exchange) {

@@ -7,8 +7,10 @@ import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.runtime.WorkerPool;
@@ -172,6 +174,7 @@ public final class EventTransfer {
                         logged.readStarts()))
             .orElse(null);
     FeedId feed = request.consumer.toFeedId();
+    List<FeedId> ownFeeds = request.consumer.listFeeds().stream().map(each -> each.id()).toList();
     return replica
         .readEvents(filter.getFirstSequence(), MAX_PAGE_EVENT_COUNT, MAX_PAGE_BYTES)
         .thenApply(
@@ -179,7 +182,7 @@ public final class EventTransfer {
               List<Event> events =
                   page.events().stream()
                       .filter(filter::matches)
-                      .map(event -> event.exportFrom(feed))
+                      .map(event -> event.retainPositions(ownFeeds).exportFrom(feed))
                       .toList();
               return new Page(
                   range.end(),
@@ -216,5 +219,36 @@ public final class EventTransfer {
                     events,
                     Event::hash,
                     part -> new ShardCommand.ImportEvents(pageNumber, consumerUuid, part)));
+  }
+
+  /** As {@link #importPage}, for a page that names the recipients of each event. */
+  public CompletableFuture<Void> importSharedPage(UUID indexUuid, long pageNumber, byte[] page) {
+    return CompletableFuture.supplyAsync(
+            () -> BackupService.decodePage(() -> BackupEvents.decodeWithRecipients(page)),
+            runtime.getExecutor(WorkerPool.BACKGROUND))
+        .thenCompose(events -> metadata.resolve(state -> checkRecipients(state, indexUuid, events)))
+        .thenCompose(
+            events ->
+                BackupService.sendToShards(
+                    router,
+                    indexUuid,
+                    IMPORT,
+                    events,
+                    Event::hash,
+                    part -> new ShardCommand.ImportSharedEvents(pageNumber, part)));
+  }
+
+  private static List<Event> checkRecipients(
+      ClusterState state, UUID indexUuid, List<Event> events) {
+    events.stream()
+        .flatMap(event -> event.recipients().stream())
+        .distinct()
+        .forEach(consumerUuid -> getConsumer(state, indexUuid, consumerUuid));
+    if (state.featureLevel() < FeatureLevel.FOURTH) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT,
+          "a page without [consumer_uuid] needs feature level " + FeatureLevel.FOURTH);
+    }
+    return events;
   }
 }

@@ -96,7 +96,8 @@ public final class FeedService {
             new FencedSinkClient(sinkClient, metadata, fences, runtime.getClock()),
             readMemoryBytes);
     CommitWaiters waiters = new CommitWaiters(loop);
-    RangeReader reader = new RangeReader(waiters, runtime.getExecutor(WorkerPool.READ));
+    RangeReader reader =
+        new RangeReader(waiters, runtime.getExecutor(WorkerPool.READ), runtime.getFeatureLevel());
     pullCoordinator =
         new PullCoordinator(
             loop,

@@ -3,6 +3,7 @@ package io.cedarline.feed.pull;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.feed.EventFilter;
 import io.cedarline.feed.EventScan;
@@ -17,6 +18,7 @@ import io.cedarline.shard.consumer.CursorResolution;
 import io.cedarline.shard.consumer.CursorResolution.Action;
 import io.cedarline.shard.consumer.Epochs;
 import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.consumer.ReadStarts;
 import io.cedarline.shard.consumer.ResolutionScope.Cause;
 import java.util.List;
 import java.util.Optional;
@@ -27,8 +29,10 @@ import java.util.concurrent.Executor;
 public final class RangeReader {
   private final CommitWaiters waiters;
   private final Executor renderer;
+  private final FeatureLevel featureLevel;
 
-  public RangeReader(CommitWaiters waiters, Executor renderer) {
+  public RangeReader(CommitWaiters waiters, Executor renderer, FeatureLevel featureLevel) {
+    this.featureLevel = featureLevel;
     this.waiters = waiters;
     this.renderer = renderer;
   }
@@ -52,7 +56,7 @@ public final class RangeReader {
    * A long poll with a plausible cursor needs none: an earlier request of the same read has
    * confirmed the end.
    */
-  private static CompletableFuture<RangePositions> resolveStart(
+  private CompletableFuture<RangePositions> resolveStart(
       ShardReplica replica, RangeRead read, HashRange range) {
     RangePositions positions = read.positions().restrictTo(range);
     if (read.longPoll() && positions.covers(range) && findCursorProblem(replica, read).isEmpty()) {
@@ -75,7 +79,7 @@ public final class RangeReader {
   }
 
   /** A gap in a returned cursor must stand for the same position in every read from that cursor. */
-  private static CompletableFuture<RangePositions> fillGaps(
+  private CompletableFuture<RangePositions> fillGaps(
       ShardReplica replica, RangeRead read, HashRange range) {
     ConsumerPosition logged = getConsumer(replica, read);
     RangePositions defaults;
@@ -89,9 +93,14 @@ public final class RangeReader {
     }
     RangePositions positions = read.positions().fillGaps(defaults).restrictTo(range);
     if (!positions.covers(range)) {
+      int capacity =
+          featureLevel.getCommitted() >= FeatureLevel.FOURTH
+              ? ReadStarts.computeCapacity(replica.getShardId().range(), read.range())
+              : ReadStarts.MIN_CAPACITY;
       return replica
           .execute(
-              new ShardCommand.RecordReadStart(read.consumer().uuid(), read.firstReadId(), range))
+              new ShardCommand.RecordReadStart(
+                  read.consumer().uuid(), read.firstReadId(), range, capacity))
           .thenCompose(_ -> fillGaps(replica, read, range));
     }
     return read.formerCursors().entries().isEmpty()

@@ -54,7 +54,8 @@ final class ModelCluster {
     }
 
     RangeReader createReader() {
-      return new RangeReader(waiters, runtime.getExecutor(WorkerPool.READ));
+      return new RangeReader(
+          waiters, runtime.getExecutor(WorkerPool.READ), runtime.getFeatureLevel());
     }
   }
 

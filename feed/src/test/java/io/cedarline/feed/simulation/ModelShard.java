@@ -83,7 +83,8 @@ final class ModelShard {
   void recordReadStart(ShardCommand.RecordReadStart command) {
     consumers.computeIfPresent(
         command.consumerUuid(),
-        (_, old) -> old.recordReadStart(command.firstReadId(), command.range()));
+        (_, old) ->
+            old.recordReadStart(command.firstReadId(), command.range(), command.capacity()));
   }
 
   /** Models data of feature level 1, whose next entry begins the epoch {@code nextEpochId}. */

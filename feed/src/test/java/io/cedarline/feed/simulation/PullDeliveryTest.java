@@ -122,6 +122,34 @@ class PullDeliveryTest {
   }
 
   @Test
+  void everySliceKeepsTheStartOfItsLatestFirstRead() {
+    cluster.addConsumer("history-holder", false, Origin.CLIENT);
+    var shard = cluster.getShards().getFirst();
+    List<ModelPullClient> readers =
+        shard.range().divide(128).stream()
+            .map(slice -> new ModelPullClient(cluster, consumer, slice))
+            .toList();
+    for (int outage = 0; outage < 2; outage++) {
+      cluster.commitWrites(400);
+      for (ModelPullClient reader : readers) {
+        reader.unreachableShards.add(shard);
+        reader.cursor = null;
+        reader.readPage(1);
+        reader.unreachableShards.clear();
+      }
+      cluster.scheduler.runFor(Duration.ofMinutes(1));
+      for (ModelPullClient reader : readers.reversed()) {
+        reader.readToEnd(1000);
+        reader.commitCursor();
+      }
+    }
+
+    client.readToEnd(1000);
+    assertThat(readers.stream().mapToInt(reader -> reader.events.size()).sum())
+        .isEqualTo(800 - client.events.size());
+  }
+
+  @Test
   void laterFirstReadIsRepeatableAfterEvictions() {
     createCursorsWithGap();
     client.commitCursor();

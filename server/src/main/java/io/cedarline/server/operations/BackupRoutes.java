@@ -7,6 +7,7 @@ import static io.cedarline.http.Method.PUT;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cluster.backup.BackupService;
+import io.cedarline.cluster.backup.EventTransfer;
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.CorruptDataException;
@@ -244,12 +245,13 @@ public record BackupRoutes(BackupService backups, Fences fences) {
 
   private CompletableFuture<RestResponse> importEvents(RestRequest request) {
     JsonOptions options = parsePageBody(request);
-    UUID consumerUuid = BackupJson.parseUuid(options.requireString("consumer_uuid"));
+    UUID consumerUuid = options.findString("consumer_uuid", BackupJson::parseUuid);
     options.require("number");
     int pageNumber = options.getInt("number", 1, 1);
-    return backups
-        .getEventTransfer()
-        .importPage(parseUuid(request), consumerUuid, pageNumber, readPage(options))
+    EventTransfer events = backups.getEventTransfer();
+    return (consumerUuid == null
+            ? events.importSharedPage(parseUuid(request), pageNumber, readPage(options))
+            : events.importPage(parseUuid(request), consumerUuid, pageNumber, readPage(options)))
         .thenApply(_ -> RestResponse.ofAcknowledged());
   }
 

@@ -9,13 +9,18 @@ import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.command.ShardCommand;
 import io.cedarline.shard.consumer.FeedState;
+import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.log.ShardEntry;
 import io.cedarline.shard.state.ShardState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 
 /** Checks a {@link ShardCommand} against the pending state, and returns the records to log. */
 public final class CommandEvaluator {
@@ -35,34 +40,60 @@ public final class CommandEvaluator {
           isSuperseded(delivery, state)
               ? List.of()
               : createRecords(delivery.acknowledgement(), state, group);
-      case ShardCommand.ImportEvents page -> createEventRecords(page, state);
+      case ShardCommand.ImportEvents page ->
+          createEventRecords(
+              page.pageNumber(),
+              page.events().stream()
+                  .map(event -> event.withRecipients(List.of(page.consumerUuid())))
+                  .toList(),
+              new ShardCommand.ImportEvents(page.pageNumber(), page.consumerUuid(), List.of()),
+              state);
+      case ShardCommand.ImportSharedEvents page ->
+          createEventRecords(
+              page.pageNumber(),
+              page.events(),
+              new ShardCommand.ImportSharedEvents(page.pageNumber(), List.of()),
+              state);
       default -> createRecords(command, state, group);
     };
   }
 
-  /** The logged command has no events; it records the page number in the same entry as they. */
+  /** {@code emptyPage} records the page number in the same entry as the events. */
   private static List<LogRecord> createEventRecords(
-      ShardCommand.ImportEvents page, ShardState state) {
-    if (PageImporter.requireOpen(state).history().importedPageNumber() >= page.pageNumber()) {
+      long pageNumber, List<Event> events, ShardCommand emptyPage, ShardState state) {
+    if (PageImporter.requireOpen(state).history().importedPageNumber() >= pageNumber) {
       return List.of();
     }
-    List<Origin> origins =
-        state
-            .toFeedState()
-            .findConsumer(page.consumerUuid())
-            .orElseThrow(
-                () -> createBusy(state, "it has not logged consumer [" + page.consumerUuid() + "]"))
-            .registration()
-            .origins();
+    Map<UUID, List<Origin>> originsByConsumer = new HashMap<>();
+    events.stream()
+        .flatMap(event -> event.recipients().stream())
+        .forEach(uuid -> originsByConsumer.computeIfAbsent(uuid, _ -> listOrigins(uuid, state)));
     List<LogRecord> records = new ArrayList<>();
-    // An application may have created the consumer with other origins than those in the backup.
-    page.events().stream()
-        .filter(event -> event.origin() == Origin.SNAPSHOT || origins.contains(event.origin()))
-        .forEach(event -> records.add(new LogRecord.RestoredEvent(page.consumerUuid(), event)));
-    records.add(
-        new LogRecord.Command(
-            new ShardCommand.ImportEvents(page.pageNumber(), page.consumerUuid(), List.of())));
+    for (Event event : events) {
+      // An application may have created a consumer with other origins than those in the backup.
+      List<UUID> recipients =
+          event.recipients().stream()
+              .filter(
+                  uuid ->
+                      event.origin() == Origin.SNAPSHOT
+                          || Objects.requireNonNull(originsByConsumer.get(uuid))
+                              .contains(event.origin()))
+              .toList();
+      if (!recipients.isEmpty()) {
+        records.add(new LogRecord.RestoredEvent(event.withRecipients(recipients)));
+      }
+    }
+    records.add(new LogRecord.Command(emptyPage));
     return records;
+  }
+
+  private static List<Origin> listOrigins(UUID consumerUuid, ShardState state) {
+    return state
+        .toFeedState()
+        .findConsumer(consumerUuid)
+        .orElseThrow(() -> createBusy(state, "it has not logged consumer [" + consumerUuid + "]"))
+        .registration()
+        .origins();
   }
 
   private static List<LogRecord> createRecords(

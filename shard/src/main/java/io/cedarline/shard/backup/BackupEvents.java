@@ -13,6 +13,7 @@ import io.cedarline.shard.event.Origin;
 import io.cedarline.storage.disk.Checksums;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +25,14 @@ public final class BackupEvents {
   public static final Codec<Event> EVENT_CODEC =
       new Codec<>(BackupEvents::writeEvent, BackupEvents::readEvent);
 
+  /** As {@link #EVENT_CODEC}, after the event's recipients. It needs feature level 4. */
+  public static final Codec<Event> ADDRESSED_EVENT_CODEC =
+      new Codec<>(BackupEvents::writeAddressedEvent, BackupEvents::readAddressedEvent);
+
   private static final int FORMAT_VERSION = 1;
+
+  /** The version of a page with recipients, which a restore sends and no backup stores. */
+  private static final int ADDRESSED_FORMAT_VERSION = 2;
 
   private BackupEvents() {}
 
@@ -54,9 +62,30 @@ public final class BackupEvents {
         source);
   }
 
+  private static void writeAddressedEvent(Event event, BinaryWriter output) {
+    writeEvent(event, output.writeList(event.recipients(), (uuid, out) -> out.writeUuid(uuid)));
+  }
+
+  private static Event readAddressedEvent(BinaryReader input) {
+    List<UUID> recipients = input.readList(BinaryReader::readUuid);
+    Event event = readEvent(input);
+    if (recipients.isEmpty()) {
+      throw new CorruptDataException("event [" + event.id() + "] has no recipient");
+    }
+    return event.withRecipients(recipients);
+  }
+
   public static byte[] encode(List<Event> events) {
-    BinaryWriter output = new BinaryWriter().writeByte(FORMAT_VERSION);
-    output.writeList(events, BackupEvents::writeEvent);
+    return encodePage(FORMAT_VERSION, EVENT_CODEC, events);
+  }
+
+  public static byte[] encodeWithRecipients(List<Event> events) {
+    return encodePage(ADDRESSED_FORMAT_VERSION, ADDRESSED_EVENT_CODEC, events);
+  }
+
+  private static byte[] encodePage(int version, Codec<Event> codec, List<Event> events) {
+    BinaryWriter output = new BinaryWriter().writeByte(version);
+    output.writeList(events, codec.encoder());
     Checksums.appendChecksum(output);
     return output.toByteArray();
   }
@@ -66,9 +95,18 @@ public final class BackupEvents {
    * thread.
    */
   public static List<Event> decode(byte[] bytes) {
+    return decodePage(FORMAT_VERSION, EVENT_CODEC, bytes);
+  }
+
+  /** As {@link #decode}, for the output of {@link #encodeWithRecipients}. */
+  public static List<Event> decodeWithRecipients(byte[] bytes) {
+    return decodePage(ADDRESSED_FORMAT_VERSION, ADDRESSED_EVENT_CODEC, bytes);
+  }
+
+  private static List<Event> decodePage(int version, Codec<Event> codec, byte[] bytes) {
     BinaryReader input = Checksums.verify(bytes, 0, bytes.length, "event page");
-    input.expectVersion("event page", FORMAT_VERSION);
-    List<Event> events = input.readList(BackupEvents::readEvent);
+    input.expectVersion("event page", version);
+    List<Event> events = input.readList(codec.decoder());
     input.expectEnd();
     events.forEach(BackupEvents::validateEvent);
     return events;

@@ -11,6 +11,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.consumer.ConsumerRegistration;
 import io.cedarline.shard.consumer.CursorLimit;
+import io.cedarline.shard.consumer.ReadStarts;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.state.RangePeriod;
 import java.util.List;
@@ -74,8 +75,10 @@ public sealed interface ShardCommand {
   /**
    * Makes the committed positions of {@code range} the start of the cursors with {@code
    * firstReadId}, where they have none yet.
+   *
+   * @param capacity how many starts to retain; above the minimum, it needs feature level 4
    */
-  record RecordReadStart(UUID consumerUuid, long firstReadId, HashRange range)
+  record RecordReadStart(UUID consumerUuid, long firstReadId, HashRange range, int capacity)
       implements ShardCommand {}
 
   /** Replaces the limit of a known consumer, if {@code limit} has a higher version. */
@@ -122,6 +125,9 @@ public sealed interface ShardCommand {
   record ImportEvents(long pageNumber, UUID consumerUuid, List<Event> events)
       implements ShardCommand {}
 
+  /** As {@link ImportEvents}, for the recipients of each event. It needs feature level 4. */
+  record ImportSharedEvents(long pageNumber, List<Event> events) implements ShardCommand {}
+
   /** Ends a restore: the shard refuses imported rows from now on. */
   record FinishImport() implements ShardCommand {}
 
@@ -152,12 +158,20 @@ public sealed interface ShardCommand {
       case 23 -> new BeginEpoch(input.readLong());
       case 24 -> new CommitCursor(Acknowledge.readFields(input), RangePositions.read(input));
       case 25 -> new AcknowledgeDelivery(Acknowledge.readFields(input), input.readVarLong());
-      case 26 -> new RecordReadStart(input.readUuid(), input.readLong(), HashRange.read(input));
+      case 26, 32 ->
+          new RecordReadStart(
+              input.readUuid(),
+              input.readLong(),
+              HashRange.read(input),
+              tag == 32 ? input.readVarInt() : ReadStarts.MIN_CAPACITY);
       case 30 ->
           new ImportEvents(
               input.readVarLong(),
               input.readUuid(),
               input.readList(BackupEvents.EVENT_CODEC.decoder()));
+      case 31 ->
+          new ImportSharedEvents(
+              input.readVarLong(), input.readList(BackupEvents.ADDRESSED_EVENT_CODEC.decoder()));
       default -> throw new CorruptDataException("unknown shard command tag " + tag);
     };
   }
@@ -178,9 +192,14 @@ public sealed interface ShardCommand {
         output.writeByte(22).writeUuid(rewind.consumerUuid).writeVarLong(rewind.position);
         rewind.limit.write(output, true);
       }
-      case RecordReadStart start ->
-          start.range.write(
-              output.writeByte(26).writeUuid(start.consumerUuid).writeLong(start.firstReadId));
+      case RecordReadStart start -> {
+        boolean hasCapacity = start.capacity != ReadStarts.MIN_CAPACITY;
+        output.writeByte(hasCapacity ? 32 : 26).writeUuid(start.consumerUuid);
+        start.range.write(output.writeLong(start.firstReadId));
+        if (hasCapacity) {
+          output.writeVarLong(start.capacity);
+        }
+      }
       case BeginEpoch begin -> output.writeByte(23).writeLong(begin.id);
       case CommitCursor commit ->
           commit.epochIds.write(commit.acknowledgement.writeFields(output.writeByte(24)));
@@ -203,6 +222,11 @@ public sealed interface ShardCommand {
         output.writeByte(30).writeVarLong(page.pageNumber).writeUuid(page.consumerUuid);
         output.writeList(page.events, BackupEvents.EVENT_CODEC.encoder());
       }
+      case ImportSharedEvents page ->
+          output
+              .writeByte(31)
+              .writeVarLong(page.pageNumber)
+              .writeList(page.events, BackupEvents.ADDRESSED_EVENT_CODEC.encoder());
       case FinishImport _ -> output.writeByte(12);
       case Fence fence -> output.writeByte(13).writeVarLong(fence.stateVersion);
     }

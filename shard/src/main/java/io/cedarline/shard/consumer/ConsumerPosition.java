@@ -94,14 +94,14 @@ public record ConsumerPosition(
   }
 
   /** Records the acknowledged positions of {@code range} as the start of {@code firstReadId}. */
-  public ConsumerPosition recordReadStart(long firstReadId, HashRange range) {
+  public ConsumerPosition recordReadStart(long firstReadId, HashRange range, int capacity) {
     return new ConsumerPosition(
         registration,
         startSequence,
         acknowledged,
         cursorLimit,
         snapshot,
-        readStarts.addPositions(firstReadId, acknowledged.restrictTo(range)));
+        readStarts.addPositions(firstReadId, acknowledged.restrictTo(range), capacity));
   }
 
   public boolean hasSecondLevelFields() {

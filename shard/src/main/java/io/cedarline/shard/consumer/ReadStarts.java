@@ -2,6 +2,7 @@ package io.cedarline.shard.consumer;
 
 import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
+import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,13 +13,17 @@ import java.util.random.RandomGenerator;
  * The committed positions from which pull clients started whose first read did not reach the shard.
  * Their cursors lack a position for it, and must start there again after a later commit.
  *
- * @param entries in ascending order of their ids. If there are over {@link #MAX_ENTRY_COUNT}, the
- *     first summarizes all evicted entries: it has their highest id and their lowest positions.
+ * @param entries in ascending order of their ids. If there are over {@link #MIN_CAPACITY}, the
+ *     first summarizes all evicted entries: it has their highest id, or 0, and their lowest
+ *     positions.
  */
 public record ReadStarts(List<Entry> entries) {
   public static final ReadStarts EMPTY = new ReadStarts(List.of());
 
-  private static final int MAX_ENTRY_COUNT = 64;
+  /** How many starts a shard retains for a consumer without slices. */
+  public static final int MIN_CAPACITY = 64;
+
+  private static final int MAX_SLICE_COUNT = 1024;
   private static final int RANDOM_BIT_COUNT = 16;
 
   /** {@code firstReadId} is in the client's cursors. */
@@ -40,9 +45,15 @@ public record ReadStarts(List<Entry> entries) {
     return (epochMillis << RANDOM_BIT_COUNT) + random.nextLong(1, 1L << RANDOM_BIT_COUNT);
   }
 
+  /** Returns a capacity with one more start for each other slice like {@code slice} in a shard. */
+  public static int computeCapacity(HashRange shardRange, HashRange slice) {
+    long sliceCount = Math.ceilDiv(shardRange.size(), slice.size());
+    return MIN_CAPACITY + Math.clamp(sliceCount, 1, MAX_SLICE_COUNT) - 1;
+  }
+
   /** Returns whether {@link #findPositions} has only a lower bound for {@code firstReadId}. */
   public boolean isEvicted(long firstReadId) {
-    return entries.size() > MAX_ENTRY_COUNT
+    return entries.size() > MIN_CAPACITY
         && firstReadId > 0
         && firstReadId <= entries.getFirst().firstReadId;
   }
@@ -59,13 +70,23 @@ public record ReadStarts(List<Entry> entries) {
         .orElse(RangePositions.EMPTY);
   }
 
-  /** Adds those {@code positions} that {@code firstReadId} lacks, and may evict the lowest id. */
-  ReadStarts addPositions(long firstReadId, RangePositions positions) {
+  /**
+   * Adds those {@code positions} that {@code firstReadId} lacks. Above {@code capacity}, it evicts
+   * the lowest id.
+   */
+  ReadStarts addPositions(long firstReadId, RangePositions positions, int capacity) {
     List<Entry> updated = new ArrayList<>(entries);
-    updated.removeIf(entry -> entry.firstReadId == firstReadId);
-    updated.add(new Entry(firstReadId, findPositions(firstReadId).fillGaps(positions)));
+    // The summary must remain the first entry.
+    long entryId = isEvicted(firstReadId) ? entries.getFirst().firstReadId : firstReadId;
+    updated.removeIf(entry -> entry.firstReadId == entryId);
+    updated.add(new Entry(entryId, findPositions(firstReadId).fillGaps(positions)));
     updated.sort(Comparator.comparingLong(Entry::firstReadId));
-    if (updated.size() > MAX_ENTRY_COUNT + 1) {
+    if (capacity > MIN_CAPACITY
+        && entries.size() <= MIN_CAPACITY
+        && updated.size() > MIN_CAPACITY) {
+      updated.addFirst(new Entry(0, RangePositions.EMPTY));
+    }
+    if (updated.size() > Math.max(capacity + 1, entries.size())) {
       RangePositions evicted = updated.removeFirst().positions;
       Entry next = updated.getFirst();
       updated.set(0, new Entry(next.firstReadId, next.positions.mergeByMinimum(evicted)));

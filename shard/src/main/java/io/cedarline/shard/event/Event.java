@@ -83,6 +83,24 @@ public record Event(
         newSource);
   }
 
+  public Event withRecipients(List<UUID> newRecipients) {
+    return withIdentity(id, newRecipients, source);
+  }
+
+  /** Returns this event with only its positions in {@code feeds}, those of one recipient. */
+  public Event retainPositions(List<FeedId> feeds) {
+    return source == null
+        ? this
+        : withIdentity(
+            id,
+            recipients,
+            new EventSource(
+                source.id(),
+                source.positions().stream()
+                    .filter(position -> feeds.contains(position.feed()))
+                    .toList()));
+  }
+
   /** Returns this event as a backup of {@code feed} stores it. */
   public Event exportFrom(FeedId feed) {
     List<EventSource.Position> positions =

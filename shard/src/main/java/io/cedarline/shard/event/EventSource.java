@@ -10,7 +10,8 @@ import java.util.List;
  * The identity of an event that a restore has logged again.
  *
  * @param id the id in the response to the write
- * @param positions its sequence number in the feed of each earlier index, the most recent last
+ * @param positions its sequence number in the feed of each earlier index, the most recent last; in
+ *     a log, those of each recipient in turn
  */
 public record EventSource(EventId id, List<Position> positions) {
   /** A cursor of {@code feed} is above {@code sequence} once it has passed the event. */

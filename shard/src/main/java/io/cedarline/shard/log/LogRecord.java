@@ -129,8 +129,8 @@ public sealed interface LogRecord {
     }
   }
 
-  /** An event of a backup that {@code recipient} had not acknowledged. It changes no document. */
-  record RestoredEvent(UUID recipient, Event event) implements EventRecord {
+  /** An event of a backup that its recipients had not acknowledged. It changes no document. */
+  record RestoredEvent(Event event) implements EventRecord {
     @Override
     public Origin origin() {
       return event.origin();

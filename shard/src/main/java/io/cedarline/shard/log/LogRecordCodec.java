@@ -7,6 +7,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.shard.Document;
 import io.cedarline.shard.backup.BackupEvents;
 import io.cedarline.shard.command.ShardCommand;
+import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.LogRecord.AdvanceTime;
@@ -27,6 +28,8 @@ import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
+import java.util.List;
+import java.util.UUID;
 
 /**
  * Encodes a {@link LogRecord} as a tag byte and its fields in declaration order; see also {@link
@@ -73,10 +76,14 @@ final class LogRecordCodec {
         output.writeByte(13).writeList(copy.recipients(), (uuid, out) -> out.writeUuid(uuid));
         Document.CODEC.encoder().accept(copy.document(), output.writeString(copy.documentId()));
       }
-      case LogRecord.RestoredEvent restored ->
-          BackupEvents.EVENT_CODEC
-              .encoder()
-              .accept(restored.event(), output.writeByte(30).writeUuid(restored.recipient()));
+      case LogRecord.RestoredEvent(Event event) -> {
+        if (event.recipients().size() == 1) {
+          output.writeByte(30).writeUuid(event.recipients().getFirst());
+          BackupEvents.EVENT_CODEC.encoder().accept(event, output);
+        } else {
+          BackupEvents.ADDRESSED_EVENT_CODEC.encoder().accept(event, output.writeByte(31));
+        }
+      }
       case SnapshotProgress progress ->
           output.writeByte(14).writeUuid(progress.consumerUuid()).writeVarLong(progress.nextHash());
       case RepairProgress progress -> {
@@ -117,9 +124,13 @@ final class LogRecordCodec {
               input.readString(),
               Document.CODEC.decoder().apply(input));
       case 14 -> new SnapshotProgress(input.readUuid(), input.readVarLong());
-      case 30 ->
-          new LogRecord.RestoredEvent(
-              input.readUuid(), BackupEvents.EVENT_CODEC.decoder().apply(input));
+      case 30 -> {
+        List<UUID> recipients = List.of(input.readUuid());
+        yield new LogRecord.RestoredEvent(
+            BackupEvents.EVENT_CODEC.decoder().apply(input).withRecipients(recipients));
+      }
+      case 31 ->
+          new LogRecord.RestoredEvent(BackupEvents.ADDRESSED_EVENT_CODEC.decoder().apply(input));
       default -> throw new CorruptDataException("unknown log record tag " + tag);
     };
   }

@@ -27,7 +27,6 @@ import io.cedarline.shard.store.TableKey;
 import io.cedarline.storage.disk.Checksums;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,8 +163,8 @@ public record ShardEntry(
               null,
               copy.recipients(),
               null);
-      case LogRecord.RestoredEvent(UUID recipient, Event event) ->
-          event.withIdentity(id, List.of(recipient), event.source());
+      case LogRecord.RestoredEvent(Event event) ->
+          event.withIdentity(id, event.recipients(), event.source());
       case DocumentEvent event -> {
         RequestKey request = event.request();
         yield new Event(

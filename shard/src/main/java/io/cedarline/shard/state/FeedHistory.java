@@ -169,8 +169,9 @@ public record FeedHistory(
     return updateConsumer(consumerUuid, consumer -> consumer.rewindTo(position, limit));
   }
 
-  FeedHistory recordReadStart(UUID consumerUuid, long firstReadId, HashRange range) {
-    return updateConsumer(consumerUuid, consumer -> consumer.recordReadStart(firstReadId, range));
+  FeedHistory recordReadStart(UUID consumerUuid, long firstReadId, HashRange range, int capacity) {
+    return updateConsumer(
+        consumerUuid, consumer -> consumer.recordReadStart(firstReadId, range, capacity));
   }
 
   FeedHistory beginEpoch(long id, long firstSequence) {

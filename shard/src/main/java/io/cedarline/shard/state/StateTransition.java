@@ -125,7 +125,8 @@ final class StateTransition {
               history.rewindConsumer(rewind.consumerUuid(), rewind.position(), rewind.limit());
       case ShardCommand.RecordReadStart start ->
           history =
-              history.recordReadStart(start.consumerUuid(), start.firstReadId(), start.range());
+              history.recordReadStart(
+                  start.consumerUuid(), start.firstReadId(), start.range(), start.capacity());
       case ShardCommand.BeginEpoch begin -> beginEpoch(begin.id(), timestampMillis);
       case ShardCommand.CommitCursor _, ShardCommand.AcknowledgeDelivery _ ->
           throw new IllegalStateException("a leader logs only the acknowledgement of " + command);
@@ -149,6 +150,8 @@ final class StateTransition {
         }
       }
       case ShardCommand.ImportEvents page ->
+          history = history.withImportedPageNumber(page.pageNumber());
+      case ShardCommand.ImportSharedEvents page ->
           history = history.withImportedPageNumber(page.pageNumber());
       case ShardCommand.FinishImport _ -> importPhase = ImportPhase.CLOSED;
       case ShardCommand.Fence fence -> fenceVersion = Math.max(fenceVersion, fence.stateVersion());
