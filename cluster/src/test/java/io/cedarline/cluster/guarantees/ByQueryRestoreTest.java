@@ -18,6 +18,7 @@ import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.search.script.UpdateScript;
@@ -227,6 +228,33 @@ class ByQueryRestoreTest {
   }
 
   @Test
+  @KnownIssue(id = "core-150", message = "statuses of the failures")
+  void limitedTaskThatAdvancedDuringTheBackupFinishes() {
+    assertDeletionKeepsItsLimit(Overlap.SPANS);
+  }
+
+  @Test
+  @KnownIssue(id = "core-150", message = "statuses of the failures")
+  void taskThatStartedDuringTheBackupFinishes() {
+    assertDeletionKeepsItsLimit(Overlap.STARTS_DURING);
+  }
+
+  @Test
+  @KnownIssue(id = "core-151", message = "changed count")
+  void matchThatIsEditedAfterTheRestoreDoesNotCountAsChanged() {
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    replaceIndices(createBackup(Overlap.ENDS_DURING));
+    String editedId = formatId(DOCUMENT_COUNT - 1);
+    fixture.index.write(editedId, "edit", "{'title':'lamp'}");
+    fixture.refreshIndex();
+
+    ByQueryState.Result result = runTask();
+
+    assertThat(fixture.listIds()).containsExactly(editedId);
+    assertThat(result.changedCount()).as("changed count").isEqualTo(DOCUMENT_COUNT - 1);
+  }
+
+  @Test
   void taskThatAdvancedBesideAnotherIsRefused() {
     fixture.maxDocumentCount = Long.MAX_VALUE;
     String taskId = fixture.startTask(QUERY);
@@ -256,18 +284,25 @@ class ByQueryRestoreTest {
   @ParameterizedTest
   @EnumSource(names = {"ENDS_BEFORE", "PAUSES"})
   void deletionKeepsItsLimitAndSparesLaterDocuments(Overlap overlap) {
+    assertDeletionKeepsItsLimit(overlap);
+  }
+
+  private void assertDeletionKeepsItsLimit(Overlap overlap) {
     replaceIndices(createBackup(overlap));
     fixture.index.write("a-new", "new", "{'title':'sofa'}");
     fixture.refreshIndex();
 
     ByQueryState.Result result = runTask();
 
+    assertThat(result.failures())
+        .extracting(ByQueryState.Failure::status)
+        .as("statuses of the failures")
+        .isEmpty();
     assertThat(fixture.listIds())
         .startsWith("a-new")
         .hasSize(1 + DOCUMENT_COUNT - MAX_DOCUMENT_COUNT)
         .containsAll(formatIds(MAX_DOCUMENT_COUNT, DOCUMENT_COUNT));
     assertThat(result.changedCount()).isEqualTo(MAX_DOCUMENT_COUNT);
-    assertThat(result.failures()).isEmpty();
   }
 
   @ParameterizedTest

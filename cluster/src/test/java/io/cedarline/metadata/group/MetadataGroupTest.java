@@ -18,6 +18,7 @@ import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestSearches;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.index.AliasAction;
 import io.cedarline.metadata.routing.Failures;
 import io.cedarline.metadata.state.ClusterState;
@@ -306,6 +307,25 @@ class MetadataGroupTest {
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(snapshots).hasSizeGreaterThan(1).hasSameSizeAs(defects);
+  }
+
+  @Test
+  @KnownIssue(id = "J24", message = "the node runs")
+  void defectInAStateListenerDoesNotStopTheNode() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 1);
+    SimulatedNode node = cluster.getNode(0);
+    node.getRuntime().setDefectHandler((_, _) -> {});
+    node.getRuntime().setFatalErrorHandler((_, _) -> {});
+
+    node.getProcess()
+        .getMetadata()
+        .addListener(
+            _ -> {
+              throw new IllegalStateException("injected");
+            });
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(node.isRunning()).as("the node runs").isTrue();
   }
 
   @Test

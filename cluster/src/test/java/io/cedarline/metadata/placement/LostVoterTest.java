@@ -6,6 +6,7 @@ import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.storage.log.GroupLog;
@@ -52,18 +53,22 @@ class LostVoterTest {
     addedNode.start();
     cluster.runFor(Duration.ofMinutes(1));
     addedNode.kill();
+
+    startWithDamagedStores();
+
+    checkRecovery();
+  }
+
+  private void startWithDamagedStores() {
     var disk = addedNode.getDisk();
     disk.listAllFiles().stream()
         .filter(path -> path.startsWith("/data/stores"))
         .forEach(path -> disk.create(path).close());
-
     addedNode.start();
     cluster.awaitStartup();
     assertThat(PlacementFixture.getShardReplicas(addedNode))
         .extracting(ReplicaStatus::state)
         .containsOnly(ReplicaState.FAILED);
-
-    checkRecovery();
   }
 
   @Test
@@ -147,9 +152,51 @@ class LostVoterTest {
     }
   }
 
-  /** The added node leads and splits, while its peer applies no entry. */
   @Test
   void voterIsRestoredFromAPeerThatHasNotAppliedASplit() {
+    splitWithoutThePeer();
+    addedNode.wipeDisk();
+
+    addedNode.start();
+
+    checkRecovery();
+  }
+
+  @Test
+  void failedVoterIsRestoredFromAPeerThatHasNotAppliedASplit() {
+    splitWithoutThePeer();
+
+    startWithDamagedStores();
+
+    checkRecovery();
+  }
+
+  @Test
+  @KnownIssue(id = "core-90", message = "routes with a leader")
+  void failedVoterThatHasNotAppliedASplitIsRestored() {
+    addedNode.start();
+    cluster.awaitStatus(HealthStatus.GREEN);
+    SimulatedNode.Backup diskBeforeSplit = addedNode.createBackup();
+    cluster.await(
+        fixture
+            .getProcess()
+            .getTasks()
+            .startReshard(PlacementFixture.INDEX, 4, SimulatedCluster.TIMEOUT));
+    fixture.writeUntil(() -> fixture.getRoutes().size() == 4 && fixture.isConverged(2, 1));
+    addedNode.losePower();
+    addedNode.restoreBackup(diskBeforeSplit);
+
+    startWithDamagedStores();
+
+    cluster.runFor(Duration.ofMinutes(3));
+    assertThat(fixture.getRoutes())
+        .as("routes with a leader")
+        .allMatch(route -> cluster.findLeader(route.shardId()).isPresent());
+    checkRecovery();
+  }
+
+  /** The added node leads, splits and loses power, while its peer applies no entry. */
+  private void splitWithoutThePeer() {
     addedNode.start();
     cluster.awaitStatus(HealthStatus.GREEN);
     SimulatedNode peer = cluster.getNode(0);
@@ -167,17 +214,12 @@ class LostVoterTest {
             .startReshard(PlacementFixture.INDEX, 4, SimulatedCluster.TIMEOUT));
     cluster.awaitState(state -> !state.routes().containsKey(parent));
     addedNode.losePower();
-    addedNode.wipeDisk();
     // The restart lowers the peer's commit index.
     peer.kill();
     peer.getOverloadFlag().set(false);
     peer.start();
     cluster.runFor(Duration.ofSeconds(5));
     assertThat(peer.getLogStore().getGroups().keySet()).contains(parent);
-
-    addedNode.start();
-
-    checkRecovery();
   }
 
   private void checkRecovery() {

@@ -12,6 +12,7 @@ import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.WorkerPool;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.state.NodeRole;
 import io.cedarline.metadata.state.ShardRoute;
 import java.time.Duration;
@@ -103,6 +104,22 @@ class MixedPlacementTest {
   }
 
   @Test
+  @KnownIssue(id = "quorum-2", message = "slow nodes")
+  void equallySlowDisksMarkNoNodeBesideIdleDataNodes() {
+    addNodes(3, CLUSTER_MANAGER);
+    addNodes(6, DATA);
+    formCluster(1, 2);
+    EditWorkload.start(cluster, PlacementFixture.INDEX);
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getRuntime().setServiceTime(WorkerPool.LOG, Duration.ofMillis(250));
+    }
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(listSlowNodes()).as("slow nodes").isEmpty();
+  }
+
+  @Test
   void onlySearchNodeIsComparedWithAllOthers() {
     addNodes(3, CLUSTER_MANAGER, DATA);
     List<SimulatedNode> searchNodes = addNodes(1, SEARCH);
@@ -181,6 +198,16 @@ class MixedPlacementTest {
 
   @Test
   void newMetadataLeaderTellsAnEarlierLossFromThatOfItsPredecessor() {
+    assertRebuildAfterUnrelatedLosses(/* restartsFollowers= */ false);
+  }
+
+  @Test
+  @KnownIssue(id = "quorum-3", message = "routes after the rebuild")
+  void restartedMetadataLeaderTellsAnEarlierLossFromThatOfItsPredecessor() {
+    assertRebuildAfterUnrelatedLosses(/* restartsFollowers= */ true);
+  }
+
+  private void assertRebuildAfterUnrelatedLosses(boolean restartsFollowers) {
     addNodes(3, CLUSTER_MANAGER, DATA);
     SimulatedNode earlierLoss = addNodes(2, DATA).getFirst();
     PlacementFixture fixture = formCluster(5, 2);
@@ -189,11 +216,21 @@ class MixedPlacementTest {
     cluster.runFor(REBUILD_TIME.multipliedBy(2));
 
     SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
+    for (SimulatedNode manager : cluster.getNodes().subList(0, 3)) {
+      if (restartsFollowers && !manager.equals(leader)) {
+        manager.kill();
+        manager.start();
+        cluster.runFor(Duration.ofSeconds(5));
+      }
+    }
+    assertThat(cluster.awaitLeader(ShardId.METADATA)).isSameAs(leader);
     assertThat(fixture.getRoutes()).anyMatch(route -> route.getNodes().contains(leader.getId()));
     leader.kill();
     cluster.runFor(REBUILD_TIME);
 
-    assertThat(fixture.getRoutes()).noneMatch(route -> route.getNodes().contains(leader.getId()));
+    assertThat(fixture.getRoutes())
+        .as("routes after the rebuild")
+        .noneMatch(route -> route.getNodes().contains(leader.getId()));
   }
 
   @Test
