@@ -9,6 +9,7 @@ import io.cedarline.common.simulation.SimulatedScheduler;
 import io.cedarline.simulation.cluster.ClusterInspector;
 import io.cedarline.simulation.cluster.Environment;
 import io.cedarline.simulation.cluster.Machine;
+import io.cedarline.simulation.fault.ClockFaults;
 import io.cedarline.simulation.fault.ClusterShrink;
 import io.cedarline.simulation.fault.DiskFaults;
 import io.cedarline.simulation.fault.DiskOverride;
@@ -60,6 +61,7 @@ final class ClusterSimulation {
   private final ActionSchedule schedule;
   private final FaultTimer faultTimer;
   private final ProcessFaults processes;
+  private final ClockFaults clocks;
   private final DiskOverride override;
   private final DiskFaults diskFaults;
   private final Operator operator;
@@ -91,6 +93,7 @@ final class ClusterSimulation {
     schedule = new ActionSchedule(environment, excludedActions);
     faultTimer = new FaultTimer(environment);
     processes = new ProcessFaults(environment, faultTimer);
+    clocks = new ClockFaults(environment, faultTimer);
     override = new DiskOverride(environment);
     diskFaults = new DiskFaults(environment, faultTimer, inspector, override);
     operator = new Operator(environment, history);
@@ -210,7 +213,7 @@ final class ClusterSimulation {
     schedule.repeatOnMachine("crash-inside-task", 4, 6000, processes::crashInsideTask);
     schedule.repeatOnMachine("pause", 4, 8000, processes::pause);
     schedule.repeatOnMachine("slow-pool", 2, 4000, processes::slowDownPool);
-    schedule.repeatOnMachine("clock-jump", 4, 8000, processes::jumpClock);
+    schedule.repeatOnMachine("clock-jump", 4, 8000, clocks::jumpClock);
 
     NetworkFaults network = new NetworkFaults(environment, faultTimer, history);
     schedule.repeatSometimes("lossy-network", 3, 6000, network::degradeNetwork);
@@ -333,13 +336,12 @@ final class ClusterSimulation {
 
   private Optional<String> findUnexpiredDocument() {
     Optional<String> id = history.findDocumentWithExpiryTime();
-    if (id.isPresent() && processes.hasSteppedClock()) {
+    if (id.isPresent() && clocks.permitsConfirmation()) {
       confirmClocksOnRequest();
     }
     return id.map(each -> "document " + each + " does not expire");
   }
 
-  /** The correction of a majority's slow clocks is a forward jump, which an operator confirms. */
   private void confirmClocksOnRequest() {
     ClusterNode node = environment.pickFrom(environment.getReadyMachines()).getNode();
     boolean isRequested =

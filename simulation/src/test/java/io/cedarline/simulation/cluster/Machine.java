@@ -216,6 +216,10 @@ public final class Machine {
     node.getDisk().cancelFaults();
   }
 
+  public Duration getWallClockOffset() {
+    return wallClockOffset;
+  }
+
   public void setWallClockOffset(Duration offset) {
     getRuntime().shiftWallClock(offset.minus(wallClockOffset));
     wallClockOffset = offset;

@@ -9,21 +9,18 @@ import io.cedarline.raft.Membership;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.simulation.history.Invariant;
 import io.cedarline.simulation.history.WriteRecord;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Checks that the coordinator of a new write had a path to a majority of the shard's voters at some
  * time before it acknowledged the write. An instance covers one request, from its creation on.
  */
 public final class MajorityCheck {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
-  private static final int MAX_POLL_COUNT = 200;
-
   private final Environment environment;
   private final SimulatedNetwork network;
   private final Machine coordinator;
@@ -64,45 +61,41 @@ public final class MajorityCheck {
     if (!hasFault() || environment.getMachines().stream().anyMatch(Machine::mayHaveDuplicate)) {
       return;
     }
-    checkMemberships(write, shard, listReachableMachines(), MAX_POLL_COUNT);
-  }
-
-  /**
-   * A leader counts a new membership from its append, but a status shows it only once it is
-   * applied. So the check waits for that, with the machines that were reachable at the
-   * acknowledgement.
-   */
-  private void checkMemberships(
-      WriteRecord write, ShardId shard, List<Machine> reachable, int remainingPollCount) {
+    List<Machine> reachable = listReachableMachines();
     // The voters can change during the request, and the replicas learn that at different times.
     List<ReplicaStatus> statuses = new ArrayList<>(initialStatuses);
     statuses.addAll(listStatuses(reachable));
-    List<Membership> memberships =
+    List<Membership> appliedMemberships =
         statuses.stream()
             .filter(status -> status.shardId().equals(shard))
             .map(ReplicaStatus::membership)
             .filter(Objects::nonNull)
             .distinct()
             .toList();
-    boolean hasMajority =
-        memberships.isEmpty()
-            || memberships.stream().anyMatch(membership -> hasMajority(membership, reachable));
-    if (!hasMajority && remainingPollCount > 0) {
-      environment
-          .getScheduler()
-          .schedule(
-              POLL_INTERVAL,
-              () -> checkMemberships(write, shard, reachable, remainingPollCount - 1));
+    if (appliedMemberships.isEmpty()) {
       return;
     }
+    List<Membership> memberships =
+        Stream.concat(appliedMemberships.stream(), streamAppendedMemberships(reachable, shard))
+            .distinct()
+            .toList();
     check(
-        hasMajority,
+        memberships.stream().anyMatch(membership -> hasMajority(membership, reachable)),
         Invariant.P5_NO_WRITES_WITHOUT_MAJORITY,
         "{} was acknowledged by {}, which could reach only {}; the shard has {}",
         write,
         coordinator,
         reachable,
         memberships);
+  }
+
+  /** A leader counts a membership from its append, but a status shows only an applied one. */
+  private static Stream<Membership> streamAppendedMemberships(
+      List<Machine> machines, ShardId shard) {
+    return machines.stream()
+        .map(machine -> machine.getSimulatedNode().getLogStore().getGroups().get(shard))
+        .filter(Objects::nonNull)
+        .flatMap(log -> log.getMemberships().reversed().values().stream().limit(1));
   }
 
   private static boolean hasMajority(Membership membership, List<Machine> machines) {

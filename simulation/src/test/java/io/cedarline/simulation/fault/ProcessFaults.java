@@ -13,12 +13,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Stops, pauses and slows processes, and moves their clocks. None of this loses synced data. */
+/** Stops, pauses and slows processes. None of this loses synced data. */
 public final class ProcessFaults {
   private final Environment environment;
   private final RandomGenerator random;
   private final FaultTimer timer;
-  private boolean hasSteppedClock;
 
   public ProcessFaults(Environment environment, FaultTimer timer) {
     this.environment = environment;
@@ -94,18 +93,6 @@ public final class ProcessFaults {
       timer.undoLater(
           () -> pools.forEach(each -> process.setMaxPoolDelay(each, Duration.ofMillis(1))));
     }
-  }
-
-  public void jumpClock(Machine machine) {
-    int offsetSeconds = environment.pick(-86_400, -700, -3, 3, 700, 86_400);
-    hasSteppedClock |= Math.abs(offsetSeconds) > 10;
-    machine.setWallClockOffset(Duration.ofSeconds(offsetSeconds));
-    timer.undoLater(() -> machine.setWallClockOffset(Duration.ZERO));
-  }
-
-  /** Returns whether a clock has stepped by more than the nodes tolerate. */
-  public boolean hasSteppedClock() {
-    return hasSteppedClock;
   }
 
   public void transferLeadership(Machine machine) {
