@@ -8,7 +8,7 @@
 | `YYYY` alone reads 2020 as 2019-12-30 | **Fixed** for new indices; see below. |
 | `NOW` may be cached | **No bug**, by the code: `DateFormat` accepts only `now`, which `ClockUse` recognises. |
 | A 429 for a search of many indices that can never fit | **Fixed.** Each of its queries had an account of its own, and counted the others as other requests. `MemoryPool.forRequest` adds them up, and answers 413 (`MemoryPoolTest`). On three idle nodes, eight of eight such searches then got 413. A search near the limit can get it although other timing would have fit. |
-| `pretty` is dropped when memory is short | **Open**, without a test. No fix was tried. |
+| `pretty` is dropped when memory is short | **Open**; `ResponseFormatTest` has the expected failure. A refusal would deny that a write was applied, and indenting without a reservation could exhaust the heap, so a fix must stream the response. |
 | An extra hourly bucket at Lord Howe's clock change | **Fixed.** It was reported for empty buckets, but a comparison showed it for filled ones too. Where a clock change skips the start of a calendar hour, OpenSearch extends the previous bucket; `DateRounding` started one at the change, which is right only for fixed intervals and days. `DateRoundingTest` shows it. 280 histograms across 14 clock changes then equalled those of OpenSearch 3.5. |
 
 ## `YYYY`, compared again

@@ -30,3 +30,5 @@ A stack overflow in an indexing step now reopens that index, as an exception doe
 
 **Not covered.** Timers and state listeners outside the shards still stop the node. Catching there was rejected: a listener that
 missed a state would go on serving with outdated replicas or definitions, and no smaller unit can be restarted.
+
+`MetadataGroupTest.defectInAStateListenerDoesNotStopTheNode` injects such an exception, and is expected to fail.

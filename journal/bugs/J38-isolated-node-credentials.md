@@ -45,3 +45,5 @@ The handler now asks for the confirmation once it has its result (`FenceIT.healt
 A model's review noted that the labels of those gauges name the indices. An unconfirmed credential now gets only the series of the metadata group. A node cannot confirm a credential only while it reaches no metadata leader,
 so `CedarlineNoQuorum` still fires, for `_metadata`, if no node has one. Summing the indices under one label was rejected on paper: a single isolated node would raise that alert for a healthy cluster.
 `FenceIT.isolatedNodeServesItsOwnStateOnlyToAConfiguredKey` checks it. The cost: during an outage, only a key from `api-keys.txt` shows which indices are affected.
+
+`security/isolated_node_answers_health_to_deleted_user.py` shows the remainder, and is expected to fail.

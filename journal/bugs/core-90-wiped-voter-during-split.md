@@ -17,3 +17,7 @@ Found by seed 811 of `ClusterSimulationTest`. It was not tried on real processes
 
 **Not covered**, by the code: the lost voter's node still holds a `FAILED` replica, or one of an earlier identity, on the other side of the split than its peer.
 Its range is then in use, so nothing is restored until the operator empties that disk.
+
+Two tests then tried it. With failed children beside a peer that has the parent, the shard recovers (`failedVoterIsRestoredFromAPeerThatHasNotAppliedASplit`).
+With a failed parent beside a peer that has the children, it has no leader after three minutes (`failedVoterThatHasNotAppliedASplitIsRestored`, expected to fail).
+Deleting that parent for the copy of one child was rejected on paper: it may hold the only intact log of another child, so the peer must first confirm all of them.

@@ -9,3 +9,5 @@ Found by a model tester of the fixes for limits. 0.2.0 has it too.
 - **Tests.** `AnalysisBudgetTest`, `analysis/mapping_char_filter_holds_search_threads.py`. No test waits for the timeout.
 - **Cost.** One more call per character in metered analysis with this filter.
 - **Limit.** Indexing cannot be cancelled, so by the code such a rule in an index's settings still makes such a document slow.
+
+`analysis/long_mapping_key_delays_indexing.py` confirms the limit, and is expected to fail: after two such documents, searches got 503 for the 30 s that it waits.

@@ -10,3 +10,6 @@ Found by a model's test of c592f110, with `health/equally_slow_data_nodes_are_al
 
 **Not covered**, by the code: a data node without writes reports a disk delay of 0, like one with a fast disk. If at least half of the data nodes are idle and all disks take over 80 ms, the others are marked.
 A median of the positive delays alone would miss one slow disk among fast ones.
+
+`equallySlowDisksMarkNoNodeBesideIdleDataNodes` shows that case, and is expected to fail. A fix must tell an idle disk from a fast one in the reports. Keeping the last
+measured delay was rejected on paper: a marked node without writes would stay marked.

@@ -10,3 +10,5 @@ Found by a model's test of c592f110, with `replication/unrelated_failures_count_
 
 A leader that itself started less than `dead-node-timeout` before the second loss cannot date the first, and waits as for an outage.
 A time in the cluster state would cover that, but needs a new format and trusts wall clocks. Treating every marked node as an old loss would split real outages.
+
+`restartedMetadataLeaderTellsAnEarlierLossFromThatOfItsPredecessor` shows that case, and is expected to fail.

@@ -11,7 +11,8 @@ from limits_support import try_request
 from cluster import CONTROL, Cluster, run_reproduction, send_checked
 
 
-def main(unit="_" * 10, tokenizer="standard"):
+def main(unit="_" * 10, tokenizer="standard", mapping_rule=None):
+    char_filters = {"rule": {"type": "mapping", "mappings": [mapping_rule]}} if mapping_rule else {}
     with Cluster(1, memory="3gb", cores=2) as cluster:
         url = cluster.urls[0]
         send_checked(
@@ -22,7 +23,14 @@ def main(unit="_" * 10, tokenizer="standard"):
                 "settings": {
                     "analysis": {
                         "tokenizer": {"long": {"type": tokenizer, "max_token_length": 4096}},
-                        "analyzer": {"default": {"tokenizer": "long", "filter": "lowercase"}},
+                        "char_filter": char_filters,
+                        "analyzer": {
+                            "default": {
+                                "tokenizer": "long",
+                                "filter": "lowercase",
+                                "char_filter": list(char_filters),
+                            }
+                        },
                     }
                 },
                 "mappings": {"properties": {"text": {"type": "text"}}},

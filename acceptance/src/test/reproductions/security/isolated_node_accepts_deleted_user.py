@@ -12,7 +12,7 @@ PATHS = ["/_cluster/health", "/_tasks", "/listings/_mapping?local=true"]
 NAMES = ["listings", "n0", "n1"]
 
 
-def main():
+def main(refused_paths=PATHS[1:]):
     with SecureCluster() as cluster:
 
         def get_status(path):
@@ -34,12 +34,15 @@ def main():
             if not CONTROL:
                 cluster.restart(cluster.nodes[2])
             wait_until(lambda: get_status("/"), 120, "open HTTP port of n2")
-            if served_paths := [path for path in PATHS[1:] if get_status(path) == 200]:
+            if served_paths := [path for path in refused_paths if get_status(path) == 200]:
                 return f"the deleted user gets 200 for {served_paths}"
             path = "/_cluster/health?level=indices"
             health = cluster.send_request(2, "GET", path, login=f"alice:{PASSWORD}")[1]
+            if CONTROL and health["status"] == 401:
+                return None
             if health["status"] != "red" or any(name in str(health) for name in NAMES):
                 return f"the deleted user gets more than the status and counts: {health}"
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

@@ -3,11 +3,13 @@ package io.cedarline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpHandler;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.FaultProxy;
 import io.cedarline.acceptance.fixture.TestCluster;
 import io.cedarline.common.json.Json;
 import io.cedarline.tools.run.RunState;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +98,29 @@ class BenchIT {
 
   @Test
   void fetchesAnswersAgainIfAnEpochBeginsBetweenThem(@TempDir Path directory) throws Exception {
+    assertThat(
+            runBenchAcrossAnEpoch(
+                directory, exchange -> FaultProxy.forwardExchange(cluster, exchange)))
+        .contains("MATCH: no wrong answer");
+  }
+
+  @Test
+  void checksTheAnswersDuringWhichAnEpochBegan(@TempDir Path directory) throws Exception {
+    HttpHandler sendWrongCount =
+        exchange -> {
+          byte[] body =
+              "{\"count\":999999,\"_shards\":{\"failed\":0}}".getBytes(StandardCharsets.UTF_8);
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        };
+
+    assertThat(runBenchAcrossAnEpoch(directory, sendWrongCount)).contains("MISMATCH: 1 wrong");
+  }
+
+  /** {@code handler} answers the request at which the epoch begins. Returns the output. */
+  private static String runBenchAcrossAnEpoch(Path directory, HttpHandler handler)
+      throws Exception {
     AtomicBoolean epochHasBegun = new AtomicBoolean();
     try (FaultProxy proxy =
         new FaultProxy(
@@ -110,8 +135,10 @@ class BenchIT {
                         .getPath()
                         .replace("_count", "_term_statistics/_refresh");
                 cluster.getClient().send("POST", path, null).checkSuccess();
+                handler.handle(exchange);
+              } else {
+                FaultProxy.forwardExchange(cluster, exchange);
               }
-              FaultProxy.forwardExchange(cluster, exchange);
             })) {
       CommandProcess.Result result =
           runBenchAt(
@@ -122,7 +149,7 @@ class BenchIT {
               "--index-setting=search.statistics.min_documents=0");
 
       assertThat(epochHasBegun).as(result.output()).isTrue();
-      assertThat(result.output()).contains("MATCH: no wrong answer");
+      return result.output();
     }
   }
 

@@ -46,6 +46,10 @@ public final class WorkloadRun implements AutoCloseable {
     void perform() throws IOException, InterruptedException;
   }
 
+  /** What the server has answered after the last edit. */
+  private record FinalState(
+      Set<String> expiredIds, List<SearchAnswer> answers, long documentCount) {}
+
   private final Target target;
   private final RunSettings settings;
   private final Workload workload;
@@ -327,12 +331,15 @@ public final class WorkloadRun implements AutoCloseable {
       feed.awaitEnd();
     }
     // The last edits can make an epoch due, which then begins while the answers are fetched.
-    for (int attempt = 0; attempt < MAX_EPOCH_ATTEMPTS; attempt++) {
+    List<FinalState> earlierStates = new ArrayList<>();
+    while (earlierStates.size() < MAX_EPOCH_ATTEMPTS) {
       String epochId = index.fetchEpochId();
-      Supplier<Reconciliation> reconciliation = fetchReconciliationInputs(epochId);
+      FinalState state = fetchFinalState();
+      Supplier<Reconciliation> reconciliation = createReconciliation(epochId, state, earlierStates);
       if (Objects.equals(epochId, index.fetchEpochId())) {
         return reconciliation;
       }
+      earlierStates.add(state);
     }
     throw new IOException(
         ("an epoch of term statistics began during each of %d attempts to fetch the answers; "
@@ -340,9 +347,7 @@ public final class WorkloadRun implements AutoCloseable {
             .formatted(MAX_EPOCH_ATTEMPTS));
   }
 
-  /** The result is valid only if {@code epochId} is still the index's epoch on return. */
-  private Supplier<Reconciliation> fetchReconciliationInputs(@Nullable String epochId)
-      throws IOException {
+  private FinalState fetchFinalState() throws IOException {
     // An expiry that was under way can still commit, and then the answers are fetched again.
     Set<String> expiredIds;
     List<SearchAnswer> answers;
@@ -353,7 +358,15 @@ public final class WorkloadRun implements AutoCloseable {
       answers = fetchAnswers();
       documentCount = index.fetchDocumentCount();
     } while (!expiredIds.equals(fetchExpiredIds()));
+    return new FinalState(expiredIds, answers, documentCount);
+  }
 
+  /**
+   * The result is valid only if {@code epochId} is still the index's epoch on return. An epoch
+   * began during each of {@code earlierStates}, so their scores have no known bounds.
+   */
+  private Supplier<Reconciliation> createReconciliation(
+      @Nullable String epochId, FinalState state, List<FinalState> earlierStates) {
     ProfileGenerator generator = workload.profile().getGenerator();
     ShardLayout layout =
         target.engine().createLayout(shardCount, shardCount != settings.shardCount());
@@ -361,24 +374,24 @@ public final class WorkloadRun implements AutoCloseable {
       layout = layout.withEpoch(index::fetchTermStatistics);
     }
     // As after a split, the scores of pages from an earlier epoch have no known bounds.
-    ShardLayout liveLayout =
-        Objects.equals(epochId, initialEpochId)
-            ? layout
-            : target.engine().createLayout(shardCount, true);
+    ShardLayout unboundedLayout = target.engine().createLayout(shardCount, true);
+    ShardLayout liveLayout = Objects.equals(epochId, initialEpochId) ? layout : unboundedLayout;
     List<LiveSearchSample.Answer> pages = selectLivePages();
     LiveSearchSample liveSample = new LiveSearchSample(pages, generator, liveLayout);
-    SearchSample sample = new SearchSample(answers, generator, layout);
-    Set<String> finalExpiredIds = expiredIds;
-    long finalDocumentCount = documentCount;
+    SearchSample sample = new SearchSample(state.answers, generator, layout);
     return () -> {
       List<FeedLedger> ledgers = feeds.stream().map(Feed::getLedger).toList();
-      new CatalogReplay(edits, ledgers, finalExpiredIds, (_, _) -> {}, findings)
+      new CatalogReplay(edits, ledgers, state.expiredIds, (_, _) -> {}, findings)
           .replayEditedListings();
       printFindings("%d saved edits in %d feeds".formatted(edits.getSavedCount(), feeds.size()));
-      checkFinalAnswers(finalExpiredIds, sample, finalDocumentCount);
+      for (FinalState earlier : earlierStates) {
+        checkFinalAnswers(earlier, new SearchSample(earlier.answers, generator, unboundedLayout));
+        printFindings("the answers during which an epoch began, without their scores");
+      }
+      checkFinalAnswers(state, sample);
       printFindings("the document count and " + settings.checkedSearchCount() + " searches");
       if (!pages.isEmpty()) {
-        checkLivePages(liveSample, finalExpiredIds);
+        checkLivePages(liveSample, state.expiredIds);
       }
       return Reconciliation.summarize(edits, ledgers, sample, pages.size(), findings);
     };
@@ -410,17 +423,17 @@ public final class WorkloadRun implements AutoCloseable {
     progressOutput.flush();
   }
 
-  private void checkFinalAnswers(Set<String> expiredIds, SearchSample sample, long documentCount) {
+  private void checkFinalAnswers(FinalState state, SearchSample sample) {
     try (ProgressBar progress =
         new ProgressBar(progressOutput, "Reconciling", 2L * workload.catalogSize())) {
-      new CatalogReplay(edits, List.of(), expiredIds, sample::observeHistory, new Findings())
+      new CatalogReplay(edits, List.of(), state.expiredIds, sample::observeHistory, new Findings())
           .replayCatalog(progress::advance);
       sample.checkAnswers(
           observer ->
               new CatalogReplay(
-                      edits, List.of(), expiredIds, observer::observeHistory, new Findings())
+                      edits, List.of(), state.expiredIds, observer::observeHistory, new Findings())
                   .replayCatalog(progress::advance),
-          documentCount,
+          state.documentCount,
           findings);
     }
   }

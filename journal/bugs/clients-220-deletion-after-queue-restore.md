@@ -1,0 +1,14 @@
+# clients-220: a deletion after a restore of the queue drops unread events, and the 409 hides the gap
+
+Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+
+- Severity: skipped events, without an error. It needs a restore of the queue and a topic of over one segment (256 MiB).
+- Promise: P5 (no skipped event), K3, and "Reading after a restore of the queue" in docs/sink-protocol.md. The documented limit covers only readers without `token`.
+- Trigger: a reader stores `next_offset` and `token`. The queue is restored and refilled in another order. The reader then sends (or retries)
+  `DELETE /topics/T/events?before=ITS_OFFSET`, and reads on with its token.
+- Cause: `QueueRoutes.deleteEvents` takes no `token`, so it deletes by an offset of the lost history. `verifyOffset` then names
+  `max(firstOffset, common offset)` to read again from, although the common offset (1) is below `first_offset` (288). That case should be a 410.
+  By the code, the second defect also affects a reader whose events another program deleted.
+- Script: `queue/queue_deletion_after_restore_drops_unread_events.py`
+- `VIOLATION: a reader that sent every token missed 31 of 341 events, and no response reported the gap`
+- 0.4.0: misses the same events; it has no tokens.
