@@ -13,6 +13,7 @@ import io.cedarline.common.runtime.WorkerPool;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shardhost.write.WriteQueue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,47 @@ class IndexingDelayTest {
     assertThat(writeWithSlowIndexing(Duration.ofSeconds(30)))
         .allMatch(
             result -> result.outcome() instanceof WriteOutcome.Saved saved && saved.version() == 1);
+  }
+
+  @Test
+  void singleEditIsAdmittedWhileAnExpiryStepWaits() {
+    cluster.createIndex(
+        "offers",
+        """
+        {"settings": {"number_of_shards": 1, "expiry.field": "expires", "expiry.interval": "1s"},
+         "mappings": {"properties": {"expires": {"type": "date"}}}}
+        """);
+    long nowMillis = cluster.getNode(0).getRuntime().getClock().getEpochMillis();
+    writeItems(
+        IntStream.range(0, 60)
+            .mapToObj(
+                i ->
+                    createIndexItem(
+                        "offers", "e" + i, "{\"expires\": " + (nowMillis + 1000L * i) + "}", null))
+            .toList(),
+        Duration.ofSeconds(10));
+    cluster.runFor(Duration.ofSeconds(3));
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getRuntime().setServiceTime(WorkerPool.INDEXING, Duration.ofSeconds(3));
+    }
+    List<CompletableFuture<WriteResult>> edits = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      String source = "{" + " ".repeat(150_000) + "}";
+      var _ =
+          startWrite(
+              List.of(
+                  createIndexItem("offers", "a" + i, source, null),
+                  createIndexItem("offers", "b" + i, source, null)),
+              Duration.ofSeconds(3));
+      edits.add(
+          TestDocuments.write(coordinator, createIndexItem("offers", "single" + i, "{}", null)));
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(edits)
+        .map(edit -> cluster.await(edit).outcome())
+        .filteredOn(outcome -> !(outcome instanceof WriteOutcome.Saved))
+        .isEmpty();
   }
 
   /** Writes 40 documents that need an analysis, of which an entry holds two. */

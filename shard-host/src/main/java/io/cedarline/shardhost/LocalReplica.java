@@ -136,6 +136,7 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
         .admit(
             getShardId(),
             request.getByteCount(),
+            mutations.size() == 1,
             () ->
                 services
                     .clusterClock()

@@ -83,7 +83,7 @@ record ShardBatches<Q, R>(
       long byteCount = batch.stream().mapToLong(byteCounter).sum();
       results.add(
           budget
-              .admit(shard, byteCount, () -> sender.apply(shard, batch))
+              .admit(shard, byteCount, parts.size() == 1, () -> sender.apply(shard, batch))
               .exceptionallyCompose(failure -> handleRejection(batch, failure)));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));

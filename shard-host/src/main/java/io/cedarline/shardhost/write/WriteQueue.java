@@ -107,10 +107,10 @@ public final class WriteQueue {
     this.prefetcher = new Prefetcher(context, scope, log, this::scheduleDrain);
   }
 
-  /** Queues {@code request}, or throws a 429 if the backlog is too old. */
+  /** Queues {@code request}, or throws a 429 if another client request has waited too long. */
   public void submit(ClientRequest request) {
     long now = context.getNanoTime();
-    if (!items.isEmpty() && now - items.getFirst().admittedNanos() > MAX_QUEUE_DELAY.toNanos()) {
+    if (findOverdueRequest(MAX_QUEUE_DELAY) != null) {
       throw new CedarlineException(
           ErrorType.REJECTED,
           "the write queue of shard [%s] is full: %d requests wait, the first for over %d s"
@@ -211,16 +211,26 @@ public final class WriteQueue {
 
   /** Refuses the rest of the oldest request if it has waited too long, and returns whether. */
   private boolean refuseOverdueRequest() {
+    ClientItem overdue = findOverdueRequest(MAX_INDEXING_DELAY);
+    if (overdue != null) {
+      refuseUnlogged(overdue);
+    }
+    return overdue != null;
+  }
+
+  /**
+   * Skips background steps: single edits overtake them, so their age says nothing about a delay.
+   */
+  private @Nullable ClientItem findOverdueRequest(Duration maxDelay) {
     for (Item item : items) {
-      if (context.getNanoTime() - item.admittedNanos() < MAX_INDEXING_DELAY.toNanos()) {
+      if (context.getNanoTime() - item.admittedNanos() < maxDelay.toNanos()) {
         break;
       }
       if (item instanceof ClientItem overdue) {
-        refuseUnlogged(overdue);
-        return true;
+        return overdue;
       }
     }
-    return false;
+    return null;
   }
 
   /** A request gets at least one entry, so that its coordinator's resends make progress. */
