@@ -13,3 +13,11 @@ Found by a model tester of the fixes for limits. 0.2.0 has it too.
   patterns `**.xN` now take 0.5 s.
 - **Test.** `FilterTimeoutTest.patternsWithoutAWildcardInANameAreNotComparedOneByOne`.
 - **Limit.** Segments with a wildcard, such as `x*N`, are still compared one by one. The timeout's test and both scripts now use those.
+
+## Off the HTTP threads
+
+- **Fix.** A filter that takes over 20 ms starts again in `FilterExecutor`, as in [limits-26](limits-26-slow-filters-delay-filtered-bulk.md). It then holds no HTTP thread.
+- **Rejected on paper.** A cache of the trie's transitions would make the script fast, but not a response with many distinct names.
+- **Tests.** `FilterTimeoutTest.slowFilterHoldsNeitherItsCallerNorAnotherFilter` uses the new signature, so it cannot run without the fix.
+  `awaited_filter_path_holds_http_workers.py` failed before, and passes.
+- **Cost.** Such a filter repeats its first 20 ms.

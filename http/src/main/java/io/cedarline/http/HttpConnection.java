@@ -64,7 +64,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       @Nullable Authenticator authenticator,
       ByteBudget budget,
       int maxBodyBytes,
-      Executor workers) {}
+      Executor workers,
+      FilterExecutor filters) {}
 
   /** A request whose body is still arriving. */
   private record Upload(
@@ -419,11 +420,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     boolean isLarge = response.body().length > RequestMemory.LARGE_BODY_BYTES;
     Executor executor = isLarge ? services.workers() : this::runOnChannelThread;
-    return CompletableFuture.supplyAsync(
-        () ->
-            format.applyCancellable(
-                response, memory.openReadReservation(), () -> inputClosed || !channel.isActive()),
-        executor);
+    return response
+        .toFuture()
+        .thenComposeAsync(
+            _ ->
+                format.applyCancellable(
+                    response,
+                    memory.openReadReservation(),
+                    services.filters(),
+                    () -> inputClosed || !channel.isActive()),
+            executor);
   }
 
   private void runOnChannelThread(Runnable task) {

@@ -86,7 +86,8 @@ public final class HttpServer implements AutoCloseable {
             (int)
                 Math.min(
                     config.maxBodyBytes(), budget.getLimitBytes(ByteBudget.Priority.LARGE_BODY)),
-            workers);
+            workers,
+            new FilterExecutor(config.threadCount()));
   }
 
   /** Starts to accept clients, at the address of the configuration. */
@@ -120,7 +121,8 @@ public final class HttpServer implements AutoCloseable {
                 null,
                 services.budget(),
                 services.maxBodyBytes(),
-                workers),
+                workers,
+                services.filters()),
             null));
   }
 

@@ -9,7 +9,6 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.json.JsonMemory;
-import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -21,6 +20,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
@@ -72,16 +72,18 @@ record ResponseFormat(
   }
 
   /**
-   * Like {@link #apply}, but throws a 500 if matching {@code filter_path} takes too long. The
+   * Like {@link #apply}, but fails with a 500 if matching {@code filter_path} takes too long. The
    * request may have been a write without a key.
    */
-  RestResponse applyCancellable(
-      RestResponse response, MemoryReservation memory, BooleanSupplier isInputClosed) {
-    long startNanos = System.nanoTime();
-    return Cancellation.callCancellable(
-        () -> {
+  CompletableFuture<RestResponse> applyCancellable(
+      RestResponse response,
+      MemoryReservation memory,
+      FilterExecutor executor,
+      BooleanSupplier isInputClosed) {
+    return executor.runFilter(
+        elapsed -> {
           Duration timeout = isInputClosed.getAsBoolean() ? CLOSED_FILTER_TIMEOUT : FILTER_TIMEOUT;
-          return System.nanoTime() - startNanos < timeout.toNanos()
+          return elapsed.compareTo(timeout) < 0
               ? null
               : new CedarlineException(
                   ErrorType.NON_RETRYABLE_OUTCOME_UNKNOWN,

@@ -2,54 +2,30 @@ package io.cedarline.server.document;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
-import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.http.FilterExecutor;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.writecoordination.WriteItem;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Renders responses that apply a client's field patterns to sources, at an unknown cost. One that
- * is too slow for an HTTP thread starts again on a thread of this class, where it can time out.
- * Thread-safe.
- */
+/** Renders responses that apply a client's field patterns to sources. Thread-safe. */
 public final class SourceRenderer {
-  private static final Duration HTTP_THREAD_TIMEOUT = Duration.ofMillis(20);
-
   /** A request's {@code timeout} may be 0, which means not to wait for a shard. */
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
 
-  private final Executor readExecutor;
+  private final FilterExecutor readExecutor;
 
   /** Separate, so that slow reads cannot delay the acknowledgement of a write. */
-  private final Executor writeExecutor;
+  private final FilterExecutor writeExecutor;
 
-  public SourceRenderer(int threadCount) {
-    readExecutor = createExecutor("source-filter-read-", threadCount);
-    writeExecutor = createExecutor("source-filter-write-", threadCount);
-  }
-
-  /** Idle threads end, so it needs no shutdown. The request memory bounds its queue. */
-  private static Executor createExecutor(String threadNamePrefix, int threadCount) {
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name(threadNamePrefix, 0).factory());
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
+  public SourceRenderer(int processorCount) {
+    readExecutor = new FilterExecutor(processorCount);
+    writeExecutor = new FilterExecutor(processorCount);
   }
 
   /**
@@ -62,29 +38,17 @@ public final class SourceRenderer {
   }
 
   private static CompletableFuture<RestResponse> renderResponse(
-      RestRequest request, Duration timeout, Supplier<RestResponse> renderer, Executor executor) {
-    long startNanos = System.nanoTime();
-    try {
-      return Cancellation.callCancellable(
-              () -> findTimeoutError(startNanos, HTTP_THREAD_TIMEOUT), renderer)
-          .toFuture();
-    } catch (CedarlineException e) {
-      if (!e.getType().equals(ErrorType.TIMEOUT)) {
-        throw e;
-      }
-    }
+      RestRequest request,
+      Duration timeout,
+      Supplier<RestResponse> renderer,
+      FilterExecutor executor) {
     Duration effectiveTimeout = timeout.compareTo(MIN_TIMEOUT) < 0 ? MIN_TIMEOUT : timeout;
-    return CompletableFuture.supplyAsync(
-        () -> {
-          long restartNanos = System.nanoTime();
-          return Cancellation.callCancellable(
-              () ->
-                  request.isClientGone()
-                      ? request.findCancellationError()
-                      : findTimeoutError(restartNanos, effectiveTimeout),
-              renderer);
-        },
-        executor);
+    return executor.runFilter(
+        elapsed ->
+            request.isClientGone()
+                ? request.findCancellationError()
+                : findTimeoutError(elapsed, effectiveTimeout),
+        renderer);
   }
 
   /**
@@ -110,8 +74,8 @@ public final class SourceRenderer {
             });
   }
 
-  private static @Nullable CedarlineException findTimeoutError(long startNanos, Duration timeout) {
-    return Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) < 0
+  private static @Nullable CedarlineException findTimeoutError(Duration elapsed, Duration timeout) {
+    return elapsed.compareTo(timeout) < 0
         ? null
         : new CedarlineException(
             ErrorType.TIMEOUT,
