@@ -6,3 +6,8 @@
 - **Fix:** A batch also counts tokens. If the two versions of one listing exceed the tokens or bytes of a request, each gets its own. One version within about 30 tokens of the limit still does not fit.
 - **Test:** `clients/alerts_survive_listings_at_the_limits.py` and `clients/alerts_stall_on_integer_vectors.py`.
 - **Cost:** Those two requests can meet different versions of a saved search.
+
+## One listing at the limit
+
+A body may now have 1,000 tokens more than a document, so a search can enclose any one of them. The program could not have made room without changing what is matched.
+`JsonTest.aRequestCanEncloseTheLargestDocument` failed without that, and the first script now has a listing of 249,999 tokens. The largest body's tree grows by 0.4%.

@@ -21,7 +21,7 @@ def main() -> str | None:
     fields_by_id = {
         "objects": {"extra": nest_value("value", 99, lambda child: {"child": child})},
         "arrays": {"title": nest_value("lamp", 99, lambda child: [child])},
-        "values": {"extra": {"numbers": [1] * (1 if CONTROL else 200_000)}},
+        "values": {"extra": {"numbers": [1] * (1 if CONTROL else 249_985)}},
         "bytes": {"extra": {"text": "a" * (1 if CONTROL else (4 << 20) - 70)}},
     }
     alerts, error = collect_alerts(

@@ -181,7 +181,7 @@ public final class RestRequest {
    * first.
    */
   public ObjectNode parseJsonBody() {
-    long nodeBytes = JsonMemory.estimateNodeBytes(body, Limits.MAX_JSON_TOKENS);
+    long nodeBytes = JsonMemory.estimateNodeBytes(body, Limits.MAX_BODY_TOKENS);
     if (nodeBytes > SMALL_TREE_BYTES) {
       reserveForBody(nodeBytes);
     }

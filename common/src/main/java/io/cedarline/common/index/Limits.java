@@ -10,8 +10,11 @@ public final class Limits {
   public static final int MAX_MULTI_GET_ITEMS = 10_000;
   public static final int MAX_JSON_DEPTH = 100;
 
-  /** Names, values and brackets in a document or a body. A tree takes up to 80 bytes for each. */
+  /** Names, values and brackets in a document. A tree takes up to 80 bytes for each. */
   public static final int MAX_JSON_TOKENS = 250_000;
+
+  /** Those in a body, such as a search that encloses the largest document. */
+  public static final int MAX_BODY_TOKENS = MAX_JSON_TOKENS + 1000;
 
   /** Characters in a JSON name. Parsers cache thousands of names, so this bounds their heap. */
   public static final int MAX_JSON_NAME_LENGTH = 1024;

@@ -51,12 +51,9 @@ public final class Json {
               .maxNestingDepth(2 * Limits.MAX_JSON_DEPTH));
 
   /** Also limits the number of tokens, because a tree can be 25 times the size of its text. */
-  public static final JsonMapper REQUEST_MAPPER =
-      createMapper(
-          StreamReadConstraints.builder()
-              .maxNestingDepth(Limits.MAX_JSON_DEPTH)
-              .maxNameLength(Limits.MAX_JSON_NAME_LENGTH)
-              .maxTokenCount(Limits.MAX_JSON_TOKENS));
+  public static final JsonMapper REQUEST_MAPPER = createInputMapper(Limits.MAX_JSON_TOKENS);
+
+  private static final JsonMapper BODY_MAPPER = createInputMapper(Limits.MAX_BODY_TOKENS);
 
   private static final ObjectWriter WRITER = MAPPER.writer();
 
@@ -69,6 +66,14 @@ public final class Json {
    */
   public static JsonFactoryBuilder createFactoryBuilder() {
     return new JsonFactoryBuilder().disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW);
+  }
+
+  private static JsonMapper createInputMapper(int maxTokenCount) {
+    return createMapper(
+        StreamReadConstraints.builder()
+            .maxNestingDepth(Limits.MAX_JSON_DEPTH)
+            .maxNameLength(Limits.MAX_JSON_NAME_LENGTH)
+            .maxTokenCount(maxTokenCount));
   }
 
   private static JsonMapper createMapper(StreamReadConstraints.Builder limits) {
@@ -98,14 +103,15 @@ public final class Json {
   }
 
   /**
-   * Like {@link #parseObject}, for a client's input: it has at most {@link Limits#MAX_JSON_TOKENS}.
+   * Like {@link #parseObject}, for a client's input: it has at most {@link Limits#MAX_BODY_TOKENS}.
    */
   public static ObjectNode parseRequestObject(byte[] bytes, ErrorType errorType, String subject) {
-    return parseTree(() -> REQUEST_MAPPER.readTree(bytes), errorType, subject);
+    return parseTree(() -> BODY_MAPPER.readTree(bytes), errorType, subject);
   }
 
   /**
-   * Like {@link #parseRequestObject}, but accepts only well-formed UTF-8 without a byte order mark.
+   * Like {@link #parseRequestObject}, for a document: it has at most {@link
+   * Limits#MAX_JSON_TOKENS}, in well-formed UTF-8 without a byte order mark.
    */
   public static ObjectNode parseUtf8Object(byte[] bytes, ErrorType errorType, String subject) {
     return parseTree(

@@ -32,4 +32,15 @@ class JsonTest {
     ObjectNode accepted = Json.parseUtf8Object(document, ErrorType.PARSING, "document");
     assertThat(Json.parseObject(document, ErrorType.INTERNAL, "source")).isEqualTo(accepted);
   }
+
+  @Test
+  void aRequestCanEncloseTheLargestDocument() {
+    // The braces, the name and the brackets are five tokens.
+    String document = "{\"a\":[" + "1,".repeat(Limits.MAX_JSON_TOKENS - 6) + "1]}";
+    byte[] search = ("{\"percolate\":{\"document\":" + document + "}}").getBytes(UTF_8);
+    assertThat(Json.parseRequestObject(search, ErrorType.PARSING, "body").at("/percolate/document"))
+        .isEqualTo(Json.parseUtf8Object(document.getBytes(UTF_8), ErrorType.PARSING, "document"));
+    assertThatThrownBy(() -> Json.parseUtf8Object(search, ErrorType.PARSING, "document"))
+        .hasMessageContaining("Token count");
+  }
 }
