@@ -6,3 +6,9 @@ Found by a model tester of the connectors, on real processes of release 0.4.0.
 - **Cause.** The hooks add a key to every request, and the cluster state holds at most 5,000 keyed tasks.
 - **Fix.** None. Lifting the limit needs a store for those records outside the cluster state.
 - **Test.** `clients/hooked_client_exhausts_by_query_tasks.py` is expected to fail.
+
+| Fix, on paper | Why it was not built |
+|---|---|
+| The hooks give by-query requests no key | A client's resend after a timeout would run a script twice, which is worse than a 429. |
+| Forget the oldest completed task | Its retry would run again. |
+| The same for UUIDv7 keys only, and refuse keys older than the newest forgotten one | Safe, and the likely fix. But that time is a new part of the cluster state, and every backup and restore must carry it, or a restored index runs the forgotten task again. |
