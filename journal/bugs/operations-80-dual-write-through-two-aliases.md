@@ -20,3 +20,9 @@ That takes at most one more commit. The test is `WriteOrderTest.lastItemOfABusyI
 |---|---|
 | A final status for the overtaken items | It loses them in the ordinary case, in which the alias never moves. |
 | Store a refusal of each deferred item's key in the first index | It needs a key, and collides with a dual write that gives both halves the same one. |
+
+## Narrowed again
+
+A busy id now goes one run at a time until two indices have answered. If the second is already unavailable, which is the likely reason to move its alias, all later items get a 503 and their retry is in order.
+That takes two more commits, and such an id's later items for the first index are refused instead of saved. `WriteOrderTest.noItemOfABusyIdIsSavedAfterOneForAnUnavailableIndex` failed without it.
+The bug remains if the index fails after its first answer, or is the id's third. `writes/retry_of_busy_id_overwrites_later_update.py` shows the latter, and is expected to fail.

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -90,8 +91,8 @@ class WriteOrderTest {
     assertThat(bulk.resultNow()).map(TestDocuments::getStatus).containsOnly(200);
   }
 
-  @Test
-  void lastItemOfABusyIdIsNotSavedBeforeAnEarlierOneThatFails() {
+  /** Returns the statuses of 21 items with one id. The index of the alias [next] is unavailable. */
+  private List<Integer> writeBusyId(IntFunction<String> aliasSelector) {
     UUID nextUuid =
         cluster
             .createIndex(
@@ -100,17 +101,30 @@ class WriteOrderTest {
                     + " {\"next\": {}}}")
             .uuid();
     cluster.createIndex("old", "{\"aliases\": {\"live\": {}}}");
+    cluster.createIndex("other", "{\"aliases\": {\"copy\": {}}}");
     cluster.awaitLeader(cluster.getState().getRoutes(nextUuid).getFirst().shardId()).kill();
     cluster.runFor(Duration.ofSeconds(5));
     List<WriteItem> items =
         IntStream.range(0, 21)
-            .mapToObj(
-                i -> TestDocuments.createIndexItem(i % 2 == 0 ? "live" : "next", "a", "{}", null))
+            .mapToObj(i -> TestDocuments.createIndexItem(aliasSelector.apply(i), "a", "{}", null))
             .toList();
-
-    assertThat(cluster.await(TestDocuments.writeBulk(cluster.getAnyProcess(), items, null)))
+    return cluster.await(TestDocuments.writeBulk(cluster.getAnyProcess(), items, null)).stream()
         .map(TestDocuments::getStatus)
-        .startsWith(200, 503)
+        .toList();
+  }
+
+  @Test
+  void noItemOfABusyIdIsSavedAfterOneForAnUnavailableIndex() {
+    assertThat(writeBusyId(i -> i % 2 == 0 ? "live" : "next"))
+        .startsWith(200)
+        .containsOnlyOnce(200)
+        .containsOnly(200, 503);
+  }
+
+  @Test
+  void lastItemOfABusyIdIsNotSavedBeforeAnEarlierOneThatFails() {
+    assertThat(writeBusyId(i -> i % 2 == 0 ? "live" : i == 1 ? "copy" : "next"))
+        .startsWith(200, 200, 200, 503)
         .endsWith(503, 503);
   }
 

@@ -161,7 +161,9 @@ final class WriteCoordinator {
                 WriteOrder.failSuccessorsOfRefusals(request.writes, prepared);
               }
               Set<PendingWrite> deferred =
-                  targets.size() == 1 ? Set.of() : WriteOrder.selectDeferredWrites(prepared);
+                  targets.size() == 1
+                      ? Set.of()
+                      : WriteOrder.selectDeferredWrites(request.writes, prepared);
               Map<Boolean, List<PendingWrite>> byAwaitsCreation =
                   prepared.stream()
                       .filter(write -> !deferred.contains(write))

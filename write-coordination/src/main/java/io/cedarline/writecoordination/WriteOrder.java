@@ -32,23 +32,35 @@ final class WriteOrder {
   }
 
   /** Returns the writes that must wait, because their id goes to another index first. */
-  static Set<PendingWrite> selectDeferredWrites(List<PendingWrite> prepared) {
+  static Set<PendingWrite> selectDeferredWrites(
+      List<PendingWrite> requestWrites, List<PendingWrite> prepared) {
+    Map<String, Long> answeredIndexCountsById =
+        requestWrites.stream()
+            .filter(write -> write.isPrepared() && write.isAnswered())
+            .map(Destination::of)
+            .distinct()
+            .collect(Collectors.groupingBy(Destination::id, Collectors.counting()));
     Map<String, List<PendingWrite>> writesById =
         prepared.stream()
             .filter(write -> !write.isAnswered())
             .collect(Collectors.groupingBy(write -> write.getRequest().documentId()));
-    return writesById.values().stream()
-        .flatMap(WriteOrder::streamDeferredWrites)
+    return writesById.entrySet().stream()
+        .flatMap(
+            entry ->
+                streamDeferredWrites(
+                    entry.getValue(), answeredIndexCountsById.getOrDefault(entry.getKey(), 0L)))
         .collect(Collectors.toSet());
   }
 
   /**
    * An alias can move to the index of a later write, which therefore waits for it. If the aliases
-   * of one id have several indices, only the first run of writes to one index goes first.
-   * Otherwise, or beyond {@link #MAX_RUN_COUNT}, all writes to the index of the first alias do. The
-   * last run among several aliases still goes last, so that no retry can land on top of it.
+   * of one id have several indices, only the first run of writes to one index goes first. Otherwise
+   * all writes to the index of the first alias do. So they do beyond {@link #MAX_RUN_COUNT}, but
+   * only once two indices have answered, because one may be unavailable. The last run among several
+   * aliases still goes last, so that no retry can land on top of it.
    */
-  private static Stream<PendingWrite> streamDeferredWrites(List<PendingWrite> writesOfId) {
+  private static Stream<PendingWrite> streamDeferredWrites(
+      List<PendingWrite> writesOfId, long answeredIndexCount) {
     List<Destination> destinations = writesOfId.stream().map(Destination::of).toList();
     List<Destination> aliasDestinations =
         writesOfId.stream().filter(WriteOrder::usesAlias).map(Destination::of).distinct().toList();
@@ -57,7 +69,7 @@ final class WriteOrder {
             + IntStream.range(1, destinations.size())
                 .filter(i -> !destinations.get(i).equals(destinations.get(i - 1)))
                 .count();
-    if (aliasDestinations.size() > 1 && runCount <= MAX_RUN_COUNT) {
+    if (aliasDestinations.size() > 1 && (runCount <= MAX_RUN_COUNT || answeredIndexCount < 2)) {
       return writesOfId.stream()
           .dropWhile(write -> Destination.of(write).equals(destinations.getFirst()));
     }
