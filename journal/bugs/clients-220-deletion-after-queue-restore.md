@@ -1,6 +1,6 @@
 # clients-220: a deletion after a restore of the queue drops unread events, and the 409 hides the gap
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: skipped events, without an error. It needs a restore of the queue and a topic of over one segment (256 MiB).
 - Promise: P5 (no skipped event), K3, and "Reading after a restore of the queue" in docs/sink-protocol.md. The documented limit covers only readers without `token`.
@@ -12,3 +12,6 @@ Open. A model tester found it on real processes. The cause was read in the code,
 - Script: `queue/queue_deletion_after_restore_drops_unread_events.py`
 - `VIOLATION: a reader that sent every token missed 31 of 341 events, and no response reported the gap`
 - 0.4.0: misses the same events; it has no tokens.
+- Fix: A deletion takes `token`, and is verified like a read. A reader whose common offset is deleted gets a 410. If the restored files lack the token's epoch, that offset is unknown, and the 409 says so.
+- Tests: `QueueDeletionTest.deletionByAnOffsetOfLostEventsIsRefused` and `readerIsToldThatTheEventsToReadAgainAreDeleted`.
+- Cost: none. A deletion without a token is unchecked, like a read without one.

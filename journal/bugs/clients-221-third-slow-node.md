@@ -1,12 +1,9 @@
-# clients-221: a feed reader stays on a third slow node (new since 0.4.0)
+# clients-221: a feed reader stayed on a third slow node
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+A model tester found it on real processes. The fix of clients-158 caused it, and that of operations-110 left it.
 
-- Severity: a stall; low, because three slow nodes must be listed in a row. It is the remainder of operations-110.
-- Promise: C3. docs/client.md describes the mechanism, but not that the reader then ignores fast nodes.
-- Trigger: `feed tail` with three links of 2 KiB/s listed before two fast addresses. By the code, the relay does the same.
-- Cause: in `ApiClient.exchange`, the timeout restarts with each part of a body from `timeoutCount >= min(2, urls.size())` on. The third node then never times out,
-  so the sticky selector never leaves it.
-- Script: `clients/feed_reader_stays_on_third_slow_node.py` (4 minutes). The control, with two slow links, ends in 125 s.
-- `VIOLATION: feed tail printed 0 of 4000 events in 240 s, although two of its five addresses are fast`
-- 0.4.0: passes, in 184 s (`FEED_EXECUTABLE=$CEDARLINE_0_4_0`).
+- **Symptom.** `feed tail` printed no event in 240 s with three links of 2 KiB/s before two fast addresses.
+- **Cause.** After two timeouts, each part of a body restarted the timeout, so the third node never timed out.
+- **Fix.** That takes as many timeouts as there are addresses. Moving on after a late response was rejected, because that response can take half an hour.
+- **Tests.** `FeedProcessorTest.readLeavesSlowNodesForAFastOne` now has three slow nodes, and failed without the fix. The script is `clients/feed_reader_stays_on_third_slow_node.py`.
+- **Cost.** If the reader's own link is slow, a large page first takes one timeout for each address.

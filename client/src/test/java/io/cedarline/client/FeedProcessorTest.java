@@ -29,17 +29,21 @@ class FeedProcessorTest {
   }
 
   @Test
-  void readLeavesASlowNodeForAFastOne() throws Exception {
+  void readLeavesSlowNodesForAFastOne() throws Exception {
     String body = "{\"events\":[" + EVENT + "],\"cursor\":\"%s\"}";
     Duration timeout = Duration.ofSeconds(2);
     Duration delayPerByte = timeout.multipliedBy(2).dividedBy(body.length());
     try (ScriptedNode slow =
             new ScriptedNode(new Response(200, body.formatted("slow"), delayPerByte));
+        ScriptedNode second =
+            new ScriptedNode(new Response(200, body.formatted("slow"), delayPerByte));
+        ScriptedNode third =
+            new ScriptedNode(new Response(200, body.formatted("slow"), delayPerByte));
         ScriptedNode fast =
             new ScriptedNode(new Response(200, body.formatted("fast"), Duration.ZERO))) {
       ApiClient client =
           new ApiClient(
-              List.of(slow.getUrl(), fast.getUrl()),
+              List.of(slow.getUrl(), second.getUrl(), third.getUrl(), fast.getUrl()),
               ConnectionSettings.DEFAULT.withTimeout(timeout));
       FeedConsumer consumer =
           new FeedConsumer(client, RetryPolicy.withTimeout(Duration.ofSeconds(20)), "audit");

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -64,7 +65,7 @@ final class QueueRoutes {
     router.add(
         Route.of(Role.WRITE, Method.DELETE)
             .at("/topics/{topic}/events")
-            .withParameters("before")
+            .withParameters("before", "token")
             .handledBy(this::deleteEvents));
   }
 
@@ -89,10 +90,15 @@ final class QueueRoutes {
 
   private CompletableFuture<RestResponse> deleteEvents(RestRequest request) {
     String name = getTopicName(request);
-    long before = request.getParameters().getLong("before", -1, 0, getNextOffset(name));
+    long token = parseToken(request.getParameters());
+    long before =
+        request
+            .getParameters()
+            .getLong("before", -1, 0, token == NO_TOKEN ? getNextOffset(name) : Long.MAX_VALUE);
     if (before < 0) {
       throw new CedarlineException(ErrorType.ILLEGAL_ARGUMENT, "parameter [before] is required");
     }
+    verifyOffset(name, before, token);
     return CompletableFuture.supplyAsync(() -> deleteSegments(name, before), readers);
   }
 
@@ -134,15 +140,20 @@ final class QueueRoutes {
             parameters.getInt("limit", DEFAULT_LIMIT, 1, Integer.MAX_VALUE),
             SinkProtocol.MAX_EVENT_COUNT);
     Duration wait = SinkProtocol.parseWait(parameters.getString("wait", "0s"));
-    verifyOffset(name, offset, parameters.getLong("token", NO_TOKEN, 0, Long.MAX_VALUE));
+    verifyOffset(name, offset, parseToken(parameters));
     return request
         .failWhenClientGone(waiters.awaitAppend(name, () -> getNextOffset(name) > offset, wait))
         .thenApplyAsync(_ -> renderPage(name, offset, limit), readers);
   }
 
+  private static long parseToken(QueryParameters parameters) {
+    return parameters.getLong("token", NO_TOKEN, 0, Long.MAX_VALUE);
+  }
+
   /**
-   * Throws a 409 if the reader has events before {@code offset} that the topic has lost. A running
-   * queue loses none, so the result holds for the rest of the request.
+   * Throws a 409 if the reader has events before {@code offset} that the topic has lost, or a 410
+   * if some that replaced them are deleted. A running queue loses none, so the result holds for the
+   * rest of the request.
    */
   private void verifyOffset(String name, long offset, long token) {
     long nextOffset = getNextOffset(name);
@@ -150,24 +161,33 @@ final class QueueRoutes {
       return;
     }
     SegmentedLog log = store.findTopic(name).map(Topic::getLog).orElse(null);
-    long commonOffset =
-        log == null
-            ? 0
-            : Math.max(
-                log.getFirstOffset(),
-                Math.min(offset, log.getEpochs().findEnd(token, nextOffset).orElse(0)));
+    long firstOffset = log == null ? 0 : log.getFirstOffset();
+    OptionalLong tokenEnd =
+        log == null ? OptionalLong.empty() : log.getEpochs().findEnd(token, nextOffset);
+    long commonOffset = Math.min(offset, tokenEnd.orElse(0));
+    String cause =
+        (offset > nextOffset
+                ? "offset %d is beyond the end of topic [%s] at %d"
+                    .formatted(offset, name, nextOffset)
+                : "[token] does not match the events of topic [%s] before offset %d"
+                    .formatted(name, offset))
+            + ", as after a restore of the queue, which then receives the lost events at other"
+            + " offsets.";
+    if (tokenEnd.isPresent() && commonOffset < firstOffset) {
+      throw new CedarlineException(
+          OFFSET_DELETED,
+          "%s The events from offset %d to before %d, which you may lack, have been deleted"
+              .formatted(cause, commonOffset, firstOffset));
+    }
     throw new CedarlineException(
         OFFSET_LOST,
-        ("%s, as after a restore of the queue, which then receives the lost events at other"
-             + " offsets. Read again from offset %d without [token], and omit each [event_id] that"
-             + " you have")
+        "%s Read again from offset %d without [token], and omit each [event_id] that you have%s"
             .formatted(
-                offset > nextOffset
-                    ? "[offset] %d is beyond the end of topic [%s] at %d"
-                        .formatted(offset, name, nextOffset)
-                    : "[token] does not match the events of topic [%s] before [offset] %d"
-                        .formatted(name, offset),
-                commonOffset));
+                cause,
+                Math.max(firstOffset, commonOffset),
+                commonOffset < firstOffset
+                    ? ". You may lack earlier events if they were deleted after the restore"
+                    : ""));
   }
 
   private long findToken(String name, long offset) {

@@ -132,6 +132,38 @@ class QueueDeletionTest {
     assertThat(client.readSequences("prices", HashRange.ALL)).hasSize(40);
   }
 
+  /**
+   * Returns the token of a reader at offset 40, after the topic has lost 10 events and gained 30.
+   */
+  private String loseLastSegmentAndRefill() throws Exception {
+    String token = client.getJson(EVENTS_PATH + "?offset=39").path("token").asText();
+    stopQueue();
+    truncateLastSegment();
+    startQueue();
+    for (long from = 30; from < 60; from += 10) {
+      assertThat(appendEvents(FEED, from).accepted()).isTrue();
+    }
+    return token;
+  }
+
+  @Test
+  void deletionByAnOffsetOfLostEventsIsRefused() throws Exception {
+    String token = loseLastSegmentAndRefill();
+
+    assertThat(fetchStatus("DELETE", "?before=40&token=" + token)).isEqualTo(409);
+    assertThat(fetchStatus("GET", "?offset=0")).isEqualTo(200);
+    assertThat(fetchStatus("DELETE", "?before=30&token=" + token)).isEqualTo(200);
+    assertThat(fetchStatus("GET", "?offset=40&token=" + token)).isEqualTo(409);
+  }
+
+  @Test
+  void readerIsToldThatTheEventsToReadAgainAreDeleted() throws Exception {
+    String token = loseLastSegmentAndRefill();
+    assertThat(fetchStatus("DELETE", "?before=40")).isEqualTo(200);
+
+    assertThat(fetchStatus("GET", "?offset=40&token=" + token)).isEqualTo(410);
+  }
+
   private void truncateLastSegment() throws IOException {
     Path log = directory.resolve("topics/prices/30/events.log");
     Files.write(log, Arrays.copyOf(Files.readAllBytes(log), 8));

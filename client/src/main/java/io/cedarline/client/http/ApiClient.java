@@ -265,8 +265,7 @@ public final class ApiClient {
   /** {@link HttpRequest#timeout} ends with the headers, so it misses a node that stalls later. */
   private ApiResponse exchange(HttpRequest request, long deadlineNanos) throws IOException {
     String description = request.method() + " " + request.uri();
-    boolean restartsTimeoutOnData =
-        allowsIdleTimeout && timeoutCount.get() >= Math.min(2, urls.size());
+    boolean restartsTimeoutOnData = allowsIdleTimeout && timeoutCount.get() >= urls.size();
     AtomicLong currentDeadlineNanos = new AtomicLong(deadlineNanos);
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     Consumer<byte[]> bodyListener =
