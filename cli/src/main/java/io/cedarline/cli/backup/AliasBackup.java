@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.client.http.ApiClient;
 import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * The aliases of a backup at one moment, in the form of {@code GET /_alias}.
@@ -52,10 +55,36 @@ record AliasBackup(JsonNode selectedIndices, ObjectNode allMembers) {
         index -> index.path("aliases").fieldNames().forEachRemaining(aliases::add));
     ObjectNode members = selectedIndices.deepCopy();
     for (String alias : aliases) {
-      String path =
-          "/" + ApiClient.encodeComponent(alias) + "/_alias?ignore_unavailable=true&local=true";
-      transfer.sendRequest("GET", path, null).forEachEntry(members::putIfAbsent);
+      fetchMembers(transfer, alias).forEachEntry(members::putIfAbsent);
     }
     return members;
+  }
+
+  private static JsonNode fetchMembers(Transfer transfer, String alias) throws IOException {
+    String path =
+        "/" + ApiClient.encodeComponent(alias) + "/_alias?ignore_unavailable=true&local=true";
+    return transfer.sendRequest("GET", path, null);
+  }
+
+  /** Returns an alias of {@code indexName} whose members or write index have changed since. */
+  Optional<String> findChangedAlias(Transfer transfer, String indexName) throws IOException {
+    for (Map.Entry<String, JsonNode> entry :
+        selectedIndices.path(indexName).path("aliases").properties()) {
+      String alias = entry.getKey();
+      if (!selectAlias(allMembers, alias)
+          .equals(selectAlias(fetchMembers(transfer, alias), alias))) {
+        return Optional.of(alias);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Map<String, JsonNode> selectAlias(JsonNode indices, String alias) {
+    return indices
+        .propertyStream()
+        .filter(index -> index.getValue().path("aliases").has(alias))
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey, index -> index.getValue().path("aliases").path(alias)));
   }
 }

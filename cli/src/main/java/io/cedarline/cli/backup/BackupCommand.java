@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -84,9 +85,19 @@ public final class BackupCommand implements Callable<Integer> {
               results.size(),
               command.commandLine().getErr());
       results.add(result.internTasks(tasks));
+      if (result.omitsExpiry()) {
+        command
+            .commandLine()
+            .getOut()
+            .printf(
+                "The backup of index [%s] has no [index.expiry.field], because a running rollover"
+                    + " changes it. Set it after a restore, or repeat the backup after the"
+                    + " rollover.%n",
+                index.getKey());
+      }
       formatVersion = Math.max(formatVersion, result.featureLevel());
     }
-    List<Manifest.Index> indices = addConsumers(results, tasks);
+    List<Manifest.Index> indices = addConsumers(results, aliases, tasks);
     directory.complete(
         new Manifest(
             formatVersion, startTime.toString(), Instant.now().toString(), indices, tasks.toJson()),
@@ -104,24 +115,30 @@ public final class BackupCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Consumers can change while later indices are copied. */
-  private List<Manifest.Index> addConsumers(List<IndexBackup.Result> results, TaskTable tasks)
+  /**
+   * Consumers can change while later indices are copied. The backup has the aliases of its start,
+   * so it keeps a consumer that was deleted from an index whose alias has moved.
+   */
+  private List<Manifest.Index> addConsumers(
+      List<IndexBackup.Result> results, AliasBackup aliases, TaskTable tasks)
       throws IOException, InterruptedException {
     List<JsonNode> movedConsumers = new ArrayList<>();
     for (IndexBackup.Result result : results) {
       result.consumers().update();
-      movedConsumers.addAll(result.consumers().retainMovedConsumers());
-    }
-    for (JsonNode consumer : movedConsumers) {
-      command
-          .commandLine()
-          .getOut()
-          .printf(
-              "Consumer [%s] followed alias [%s] to another index during the backup, which has both"
-                  + " on index [%s]. Repeat the backup to include the switch.%n",
-              consumer.path("name").asText(),
-              consumer.path("alias").asText(),
-              consumer.path("index").asText());
+      String indexName = result.entry().name();
+      for (JsonNode consumer : result.consumers().listDeletedConsumers()) {
+        Optional<String> alias = aliases.findChangedAlias(transfer, indexName);
+        if (alias.isPresent()) {
+          movedConsumers.add(consumer);
+          command
+              .commandLine()
+              .getOut()
+              .printf(
+                  "Consumer [%s] was deleted and alias [%s] changed during the backup, which has"
+                      + " both on index [%s]. Repeat the backup to include the switch.%n",
+                  consumer.path("name").asText(), alias.get(), indexName);
+        }
+      }
     }
     return results.stream()
         .map(

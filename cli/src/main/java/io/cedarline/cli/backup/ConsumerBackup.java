@@ -2,14 +2,11 @@ package io.cedarline.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
-import io.cedarline.feed.FeedErrors;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -142,41 +139,25 @@ final class ConsumerBackup {
         .anyMatch(List.of("delivering", "completed")::contains);
   }
 
+  /** Returns the consumers of the start that have been deleted since. */
+  List<JsonNode> listDeletedConsumers() {
+    return initialStatuses.stream()
+        .filter(status -> deletedUuids.contains(getUuid(status)))
+        .toList();
+  }
+
   /**
-   * Takes back the deletion of each consumer of the start that has followed its alias to another
-   * index, because the backup has the aliases of its start. Returns those consumers.
+   * Returns {@code entry} with the consumers, and with those of {@code movedConsumers} in place of
+   * their successors of the same name.
    */
-  List<JsonNode> retainMovedConsumers() throws IOException {
-    List<JsonNode> moved = new ArrayList<>();
-    for (JsonNode status : initialStatuses) {
-      if (deletedUuids.contains(getUuid(status)) && status.has("alias")) {
-        JsonNode successor = fetchStatus(status.path("name").asText());
-        if (successor.path("alias").equals(status.path("alias"))
-            && !successor.path("index").equals(status.path("index"))) {
-          deletedUuids.remove(getUuid(status));
-          moved.add(status);
-        }
-      }
-    }
-    return moved;
-  }
-
-  private JsonNode fetchStatus(String consumerName) throws IOException {
-    try {
-      return transfer.sendRequest("GET", "/_feed/" + ApiClient.encodeComponent(consumerName), null);
-    } catch (ApiException e) {
-      if (e.getErrorType().equals(FeedErrors.CONSUMER_NOT_FOUND.name())) {
-        return Json.MAPPER.missingNode();
-      }
-      throw e;
-    }
-  }
-
-  /** Returns {@code entry} with the consumers, except the successors of {@code movedConsumers}. */
   Manifest.Index addTo(Manifest.Index entry, List<JsonNode> movedConsumers) {
     List<JsonNode> consumers =
         statuses.values().stream()
-            .filter(status -> !deletedUuids.contains(getUuid(status)))
+            .filter(
+                status ->
+                    !deletedUuids.contains(getUuid(status))
+                        || movedConsumers.stream()
+                            .anyMatch(moved -> getUuid(moved).equals(getUuid(status))))
             .filter(
                 status ->
                     movedConsumers.stream()

@@ -34,11 +34,12 @@ final class IndexBackup {
       Manifest.Index entry,
       ConsumerBackup consumers,
       @Nullable List<BackupEntry> tasks,
-      int featureLevel) {
+      int featureLevel,
+      boolean omitsExpiry) {
     Result internTasks(TaskTable table) {
       return tasks == null
           ? this
-          : new Result(entry, consumers, table.internEntries(tasks), featureLevel);
+          : new Result(entry, consumers, table.internEntries(tasks), featureLevel, omitsExpiry);
     }
   }
 
@@ -172,7 +173,12 @@ final class IndexBackup {
             pageCount,
             nextSequence,
             keyWatermark);
-    return new Result(entry, consumerBackup, tasks, description.path("feature_level").asInt());
+    return new Result(
+        entry,
+        consumerBackup,
+        tasks,
+        description.path("feature_level").asInt(),
+        description.path("omits_expiry").asBoolean());
   }
 
   /** Within a generation fields are only added, so the last mappings fit every page. */

@@ -49,6 +49,7 @@ record TaskBackup(Transfer transfer, String indexName, @Nullable List<ExportedTa
 
   /**
    * Returns the positions in {@code table} of the tasks of {@code result}, one of {@code results}.
+   * They are null if its copy began below feature level 4, even if that of a later index did not.
    */
   static @Nullable JsonNode completeEntries(
       IndexBackup.Result result, List<IndexBackup.Result> results, TaskTable table) {
@@ -59,7 +60,7 @@ record TaskBackup(Transfer transfer, String indexName, @Nullable List<ExportedTa
       }
     }
     UUID indexUuid = UUID.fromString(result.entry().uuid());
-    return entriesByIndex.isEmpty()
+    return result.tasks() == null
         ? null
         : Json.MAPPER.valueToTree(
             BackupEntry.completeEntries(indexUuid, entriesByIndex).stream()

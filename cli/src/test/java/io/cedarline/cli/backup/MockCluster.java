@@ -33,6 +33,9 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
   final StringWriter output = new StringWriter();
   volatile int levelAfterFirstDescription;
 
+  /** An index whose descriptions all precede the raise to feature level 4. */
+  volatile String thirdLevelIndexName = "";
+
   /** The response to {@code GET /_alias}, with single quotes. */
   volatile String aliasesJson = "{'items': {'aliases': {}}}";
 
@@ -82,7 +85,10 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
 
   private String describeIndex(String name, UUID uuid) {
     return "{'name': '%s', 'uuid': '%s', 'cursors': ['first'], 'mapping_history': [], 'feature_level': %d}"
-        .formatted(name, uuid, level.getAndSet(levelAfterFirstDescription));
+        .formatted(
+            name,
+            uuid,
+            name.equals(thirdLevelIndexName) ? 3 : level.getAndSet(levelAfterFirstDescription));
   }
 
   /** Returns the exit code. */

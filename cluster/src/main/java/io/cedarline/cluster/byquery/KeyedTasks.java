@@ -8,6 +8,7 @@ import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.Task;
 import io.cedarline.shardhost.write.StoredOutcomes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -118,17 +119,43 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
   List<IndexMetadata> listReplacements(List<IndexMetadata> indices) {
     Set<UUID> coveredUuids = new HashSet<>();
     tasks.forEach(task -> coveredUuids.addAll(getKey(task).indexUuids()));
-    Set<UUID> missingOriginalUuids = collectOriginalUuids();
-    missingOriginalUuids.removeAll(listOriginalUuids(indices, coveredUuids::contains));
+    List<UUID> coveredOriginalUuids =
+        indices.stream()
+            .filter(index -> coveredUuids.contains(index.uuid()))
+            .map(IndexMetadata::findOriginalUuid)
+            .toList();
     return indices.stream()
-        .filter(index -> missingOriginalUuids.contains(index.findOriginalUuid()))
+        .filter(index -> index.restoreSource() != null && !coveredUuids.contains(index.uuid()))
+        .filter(index -> lacksIndexOf(index.findOriginalUuid(), coveredOriginalUuids))
+        .filter(index -> !isSuperseded(index, coveredUuids))
         .filter(index -> tasks.stream().noneMatch(task -> precedesBackup(task, index)))
         .toList();
   }
 
+  /** A task can cover an index and its copies, which have the same {@code originalUuid}. */
+  private boolean lacksIndexOf(UUID originalUuid, List<UUID> coveredOriginalUuids) {
+    int coveredCount = Collections.frequency(coveredOriginalUuids, originalUuid);
+    return tasks.stream()
+        .anyMatch(
+            task ->
+                Collections.frequency(getKey(task).originalUuids(), originalUuid) > coveredCount);
+  }
+
+  /** Returns whether the tasks ran only in later restores than {@code index}, which still exist. */
+  private boolean isSuperseded(IndexMetadata index, Set<UUID> coveredUuids) {
+    List<IndexMetadata> successors =
+        state.indices().values().stream()
+            .filter(other -> coveredUuids.contains(other.uuid()) && other.supersedes(index))
+            .toList();
+    return !lacksIndexOf(
+        index.findOriginalUuid(),
+        successors.stream().map(IndexMetadata::findOriginalUuid).toList());
+  }
+
   /** Throws a 409 if a new task in {@code replacements} would apply {@code max_docs} again. */
   void rejectSharedLimit(List<IndexMetadata> replacements) {
-    if (!listOriginalUuids(replacements, _ -> true).containsAll(collectOriginalUuids())) {
+    List<UUID> replacedUuids = replacements.stream().map(IndexMetadata::findOriginalUuid).toList();
+    if (collectOriginalUuids().stream().anyMatch(uuid -> lacksIndexOf(uuid, replacedUuids))) {
       throw new CedarlineException(
           Task.CONFLICT,
           "index [%s] is from a backup without the changes of task [%s], which shares its [max_docs] with other indices; search for the documents that still need the change, and send a query for them with a new key"

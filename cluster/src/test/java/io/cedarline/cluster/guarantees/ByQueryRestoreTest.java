@@ -19,6 +19,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.simulation.KnownIssue;
+import io.cedarline.metadata.index.AliasAction;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.search.script.UpdateScript;
@@ -36,6 +37,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * After a restore, a key finishes its task within the bounds of the first request, or changes
@@ -523,6 +525,56 @@ class ByQueryRestoreTest {
   void sharedLimitIsNotAppliedAgainToAnIndexFromAnEarlierBackup() {
     createOtherIndex();
     Backup backup = new Backup(INDEX, () -> {});
+    runTask();
+    replaceIndices(backup);
+
+    assertKeyIsRefused(409);
+  }
+
+  private void moveAlias(String indexName) {
+    fixture.expression = "live";
+    List<AliasAction> actions =
+        List.of(
+            new AliasAction(AliasAction.Type.REMOVE, "*", "live", null, false),
+            new AliasAction(AliasAction.Type.ADD, indexName, "live", null, false));
+    cluster.await(fixture.getProcess().getIndices().updateAliases(actions, TIMEOUT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-earlier"})
+  void taskOfACopyDoesNotRunAgainInAnIndexThatTheCopySupersedes(String suffix) {
+    Backup backup = new Backup(INDEX, () -> {});
+    restoreIndices("-earlier", backup);
+    cluster.runFor(Duration.ofSeconds(1));
+    restoreIndices("-copy", backup);
+    moveAlias(INDEX + "-copy");
+    String taskId = fixture.startTask(QUERY);
+    fixture.finishTask(taskId);
+    moveAlias(INDEX + suffix);
+
+    assertThat(fixture.startTask(QUERY)).isEqualTo(taskId);
+    assertThat(fixture.listIds()).hasSize(DOCUMENT_COUNT);
+  }
+
+  @Test
+  void copyDoesNotHideThatARestoredIndexLacksTheTask() {
+    Backup backup = new Backup(INDEX, () -> {});
+    restoreIndices("-copy", backup);
+    fixture.expression = INDEX + "*";
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    runTask();
+    replaceIndices(backup);
+
+    runTask();
+
+    assertThat(listIdsOfAllIndices()).isEmpty();
+  }
+
+  @Test
+  void limitThatIsSharedWithACopyIsNotAppliedAgain() {
+    Backup backup = new Backup(INDEX, () -> {});
+    restoreIndices("-copy", backup);
+    fixture.expression = INDEX + "*";
     runTask();
     replaceIndices(backup);
 

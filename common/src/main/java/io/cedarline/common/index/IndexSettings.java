@@ -426,6 +426,20 @@ public final class IndexSettings {
         .toList();
   }
 
+  /** Returns these settings with an expiry that deletes no document that {@code other} keeps. */
+  public IndexSettings limitExpiryTo(IndexSettings other) {
+    if (findEnabledExpiryField().isEmpty()) {
+      return this;
+    }
+    ObjectNode changes = Json.MAPPER.createObjectNode();
+    if (!findEnabledExpiryField().equals(other.findEnabledExpiryField())) {
+      changes.putNull(EXPIRY_FIELD.key());
+    } else if (other.getExpiryAfter().compareTo(getExpiryAfter()) > 0) {
+      changes.set(EXPIRY_AFTER.key(), other.flatSettings.get(EXPIRY_AFTER.key()));
+    }
+    return changes.isEmpty() ? this : updateForRollover(changes);
+  }
+
   public Duration getExpiryAfter() {
     return get(EXPIRY_AFTER);
   }

@@ -16,6 +16,7 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.index.Limits;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.json.JsonMemory;
@@ -116,7 +117,7 @@ public record BackupRoutes(BackupService backups, Fences fences) {
             periods -> body.set("mapping_history", BackupJson.renderMappingHistory(periods)));
   }
 
-  private static ObjectNode renderIndex(ClusterState state, IndexMetadata index) {
+  static ObjectNode renderIndex(ClusterState state, IndexMetadata index) {
     IndexDefinition definition = index.definition();
     ObjectNode body =
         Json.MAPPER
@@ -124,6 +125,14 @@ public record BackupRoutes(BackupService backups, Fences fences) {
             .put("name", index.name())
             .put("uuid", index.uuid().toString());
     body.put("generation", definition.generation()).put("definition_version", definition.version());
+    if (index.pendingDefinition() != null) {
+      // The source deletes only what has expired under both generations, and so must its restore.
+      IndexSettings settings = IndexSettings.fromJson(definition.settingsJson());
+      IndexSettings limited =
+          settings.limitExpiryTo(IndexSettings.fromJson(index.pendingDefinition().settingsJson()));
+      body.put("omits_expiry", !limited.getExpiryField().equals(settings.getExpiryField()));
+      definition = definition.withSettings(limited.toJson());
+    }
     ObjectNode creation = BackupJson.renderDefinition(definition);
     body.put("feature_level", state.featureLevel()).set("definition", creation);
     if (index.restoreSource() != null) {

@@ -7,14 +7,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.cluster.backup.RestoreReferences;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.index.IndexSettings;
 import io.cedarline.common.json.Json;
 import io.cedarline.metadata.index.WriteHistoryAger.DateUpgrade;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.IndexMetadata.LegacyIds;
 import io.cedarline.metadata.state.WriteHistory;
+import java.io.IOException;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackupJsonTest {
   @Test
@@ -67,5 +71,36 @@ class BackupJsonTest {
         .apply(target, backupMillis + 1)
         .getWriteHistory(WriteHistory.UPGRADE_NAME)
         .keyTimeFloor();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "listed, 90d, listed, 90",
+    "listed, 7d, listed, 30",
+    "sold, 30d, , 30",
+    "'', 30d, , 30"
+  })
+  void backupDuringARolloverExpiresNothingThatEitherGenerationKeeps(
+      String pendingField, String pendingAge, String expectedField, int expectedDayCount)
+      throws IOException {
+    String settings = "{\"index.expiry.after\":\"%s\",\"index.expiry.field\":\"%s\"}";
+    IndexDefinition active =
+        new IndexDefinition(
+            "items", new UUID(0, 1), 1, 1, settings.formatted("30d", "listed"), "{}");
+    IndexMetadata index =
+        IndexMetadata.create(active, 0)
+            .withDefinitions(
+                active, active.withSettings(settings.formatted(pendingAge, pendingField)));
+
+    JsonNode description =
+        Json.MAPPER.readTree(
+            Json.toBytes(
+                BackupRoutes.renderIndex(
+                    ClusterState.EMPTY.toBuilder().putIndex(index).build(), index)));
+
+    IndexSettings restored = IndexSettings.parse(description.at("/definition/settings"));
+    assertThat(restored.getExpiryField().orElse(null)).isEqualTo(expectedField);
+    assertThat(restored.getExpiryAfter()).hasDays(expectedDayCount);
+    assertThat(description.path("omits_expiry").asBoolean()).isEqualTo(expectedField == null);
   }
 }
