@@ -9,6 +9,7 @@ import io.cedarline.client.http.ApiResponse;
 import io.cedarline.launcher.ManagedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -87,6 +88,29 @@ class SearchBoxIT {
             "{'suggest':{'s':{'prefix':'la','completion':{'field':'phrase','size':2,'skip_duplicates':true}}}}");
     sendRequest("DELETE", "/inputs", "");
     assertThat(response.findValuesAsText("_id")).containsExactly("0", "2");
+  }
+
+  @Test
+  void skipDuplicatesFindsDocumentsBehindAThousandTexts() throws Exception {
+    cluster.createIndex(
+        "variants", "{\"mappings\":{\"properties\":{\"phrase\":{\"type\":\"completion\"}}}}");
+    for (int i = 0; i < 4; i++) {
+      List<String> inputs = new ArrayList<>();
+      for (int variant = 0; variant < 1100; variant++) {
+        inputs.add("'lamp %d-%d'".formatted(i, variant));
+      }
+      sendRequest(
+          "PUT",
+          "/variants/_doc/" + i + "?refresh=true",
+          "{'phrase':{'input':%s,'weight':%d}}".formatted(inputs, 9 - i));
+    }
+    JsonNode response =
+        sendRequest(
+            "POST",
+            "/variants/_search",
+            "{'_source':false,'suggest':{'s':{'prefix':'la','completion':{'field':'phrase','size':3,'skip_duplicates':true}}}}");
+    sendRequest("DELETE", "/variants", "");
+    assertThat(response.findValuesAsText("_id")).containsExactly("0", "1", "2");
   }
 
   @Test

@@ -5,16 +5,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** The best completions so far, one for each document. One thread owns an instance. */
 final class BestCompletions {
   private final int size;
   private final boolean skipsDuplicates;
+  private final Predicate<Completion> isExcluded;
   private final NavigableSet<Completion> best = new TreeSet<>(Completion.BEST_FIRST);
   private final Map<Object, Completion> byIdentity = new HashMap<>();
 
   /** With {@code skipsDuplicates}, it keeps one for each text instead. */
-  BestCompletions(int size, boolean skipsDuplicates) {
+  BestCompletions(int size, boolean skipsDuplicates, Predicate<Completion> isExcluded) {
+    this.isExcluded = isExcluded;
     this.size = size;
     this.skipsDuplicates = skipsDuplicates;
   }
@@ -25,6 +28,9 @@ final class BestCompletions {
   }
 
   void addCompletion(Completion completion) {
+    if (isExcluded.test(completion)) {
+      return;
+    }
     Completion previous = byIdentity.get(getIdentity(completion));
     if (previous != null) {
       if (Completion.BEST_FIRST.compare(previous, completion) <= 0) {

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.ScoreMode;
@@ -35,7 +36,8 @@ public final class CompletionSearch {
 
   private CompletionSearch() {}
 
-  public static List<Completion> findCompletions(CompileContext context, CompletionOptions options)
+  public static List<Completion> findCompletions(
+      CompileContext context, CompletionOptions options, Predicate<Completion> isExcluded)
       throws IOException {
     if (!(context.findField(options.field()) instanceof CompletionFieldType field)) {
       throw createError("field [" + options.field() + "] is not mapped as [completion]");
@@ -68,7 +70,8 @@ public final class CompletionSearch {
                   fuzzy.isUnicodeAware(),
                   Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
     }
-    BestCompletions best = new BestCompletions(options.size(), options.skipsDuplicates());
+    BestCompletions best =
+        new BestCompletions(options.size(), options.skipsDuplicates(), isExcluded);
     List<CompletionOptions.Context> categories =
         addNormalizedContexts(context.schema(), field, options.contexts());
     for (int i = 0; i < Math.max(1, categories.size()); i++) {

@@ -12,7 +12,8 @@ import io.cedarline.search.compile.QueryPin;
 import io.cedarline.search.compile.QueryRewriter;
 import io.cedarline.search.compile.RangeExpansions;
 import io.cedarline.search.compile.TermExpansion;
-import io.cedarline.search.completion.CompletionOptions;
+import io.cedarline.search.index.RangeFrequencies;
+import io.cedarline.search.index.ShardReader;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.IndexSchema;
@@ -91,11 +92,17 @@ final class SearchExecution {
     }
     if (request.query() instanceof QueryNode.Completion completion) {
       return new CompletionExecution(union, context, memory)
-          .findHits(request, CompletionOptions.parse(completion.suggestion()));
+          .findHits(request, completion.suggestion());
     }
     if (request.query() instanceof QueryNode.Spelling spelling) {
+      RangeFrequencies frequencies =
+          new RangeFrequencies(
+              targets.stream()
+                  .map(target -> new ShardReader(target.reader(), target.range()))
+                  .toList());
       byte[] counts =
-          new SpellingReader(context, union.getReader(), memory).readCounts(spelling.request());
+          new SpellingReader(context, union.getReader(), frequencies, memory)
+              .readCounts(spelling.request());
       return new QueryResult(0, Float.NaN, List.of(), counts, false);
     }
     if (request.query() instanceof QueryNode.ExpansionProbe probe) {

@@ -8,6 +8,7 @@ import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.index.RangeFrequencies;
 import io.cedarline.search.mapping.StringFieldType;
 import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.spelling.SpellingCounts.Candidate;
@@ -30,10 +31,7 @@ import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.MultiTerms;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.spell.SuggestMode;
 import org.apache.lucene.search.spell.SuggestWord;
 import org.apache.lucene.util.BytesRef;
@@ -52,12 +50,19 @@ public final class SpellingReader {
 
   private final CompileContext context;
   private final IndexReader reader;
+  private final RangeFrequencies frequencies;
   private final MemoryAccount memory;
   private final AnalysisBudget analysisBudget = AnalysisBudget.createForRequest();
   private int gramSize = 1;
   private int candidateCount;
 
-  public SpellingReader(CompileContext context, IndexReader reader, MemoryAccount memory) {
+  /** {@code reader} supplies the candidates, and {@code frequencies} their counts. */
+  public SpellingReader(
+      CompileContext context,
+      IndexReader reader,
+      RangeFrequencies frequencies,
+      MemoryAccount memory) {
+    this.frequencies = frequencies;
     this.context = context;
     this.reader = reader;
     this.memory = memory;
@@ -86,8 +91,8 @@ public final class SpellingReader {
     return Json.MAPPER.writeValueAsBytes(
         new SpellingCounts(
             context.schema().getDefinition().name(),
-            reader.maxDoc(),
-            reader.getSumTotalTermFreq(request.field()),
+            frequencies.countDocuments(),
+            frequencies.countOccurrences(request.field()),
             gramSize,
             words,
             countTerms(request)));
@@ -103,19 +108,15 @@ public final class SpellingReader {
         "the suggester's field [" + name + "] is not mapped as [text] or [keyword]");
   }
 
-  private TermsEnum openTerms(String field) throws IOException {
-    Terms terms = MultiTerms.getTerms(reader, field);
-    return terms == null ? TermsEnum.EMPTY : terms.iterator();
-  }
-
   private Map<String, Long> countTerms(SpellingRequest request) throws IOException {
     Map<String, Long> counts = new TreeMap<>();
-    TermsEnum terms = openTerms(request.field());
+    RangeFrequencies.FieldCounter counter = frequencies.openField(request.field());
     for (String term : request.countedTerms()) {
       Cancellation.throwIfCancelled();
-      if (terms.seekExact(new BytesRef(term))) {
+      long occurrenceCount = counter.countTerm(new BytesRef(term)).occurrenceCount();
+      if (occurrenceCount > 0) {
         memory.reserve(BYTES_PER_CANDIDATE);
-        counts.put(term, terms.totalTermFreq());
+        counts.put(term, occurrenceCount);
       }
     }
     return counts;
@@ -124,13 +125,13 @@ public final class SpellingReader {
   private Neighbors findNeighbors(CandidateGenerator generator, String word) throws IOException {
     Cancellation.throwIfCancelled();
     Term term = new Term(generator.field(), applyFilter(generator.preFilter(), word));
-    int frequency = reader.docFreq(term);
+    RangeFrequencies.FieldCounter counter = frequencies.openField(generator.field());
+    long frequency = counter.countTerm(term.bytes()).documentCount();
     if (term.text().length() > MAX_WORD_LENGTH
         || (frequency > 0 && generator.mode() == CandidateGenerator.Mode.MISSING)) {
       return new Neighbors(frequency, List.of());
     }
     List<Candidate> candidates = new ArrayList<>();
-    TermsEnum terms = openTerms(generator.field());
     for (SuggestWord similar :
         generator
             .createChecker()
@@ -139,13 +140,14 @@ public final class SpellingReader {
       QueryLimits.checkLimit(
           "the number of a suggestion's candidates", ++candidateCount, MAX_CANDIDATE_COUNT);
       memory.reserve(BYTES_PER_CANDIDATE);
-      if (terms.seekExact(new BytesRef(similar.string))) {
+      RangeFrequencies.Frequency counts = counter.countTerm(new BytesRef(similar.string));
+      if (counts.documentCount() > 0) {
         candidates.add(
             new Candidate(
                 applyFilter(generator.postFilter(), similar.string),
                 similar.score,
-                similar.freq,
-                terms.totalTermFreq()));
+                counts.documentCount(),
+                counts.occurrenceCount()));
       }
     }
     return new Neighbors(frequency, candidates);

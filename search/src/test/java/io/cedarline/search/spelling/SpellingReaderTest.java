@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.common.json.Json;
 import io.cedarline.search.TestMemory;
 import io.cedarline.search.compile.CompileContext;
+import io.cedarline.search.index.RangeFrequencies;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
 import java.io.IOException;
@@ -44,6 +45,7 @@ class SpellingReaderTest {
         new SpellingReader(
                 new CompileContext(schema, new IndexSearcher(reader), 0),
                 reader,
+                new RangeFrequencies(List.of()),
                 TestMemory.openUnlimitedAccount())
             .readCounts(Json.MAPPER.valueToTree(request));
 

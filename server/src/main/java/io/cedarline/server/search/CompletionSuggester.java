@@ -3,19 +3,24 @@ package io.cedarline.server.search;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.distributedsearch.SearchResponse;
+import io.cedarline.distributedsearch.SearchResponse.FetchedHit;
+import io.cedarline.search.completion.CompletionExclusions;
 import io.cedarline.search.completion.CompletionOptions;
 import io.cedarline.search.mapping.CompletionFieldType;
 import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Finds completions as the hits of a search, whose sort values are score, text and context. */
 final class CompletionSuggester implements Suggester {
@@ -46,13 +51,17 @@ final class CompletionSuggester implements Suggester {
     rendering = SearchRequest.parse(inheritedBody, nowMillis);
   }
 
-  private SearchRequest createSearch(int size) {
+  private SearchRequest createSearch(int size, List<FetchedHit> excluded) {
     ObjectNode body = inheritedBody.deepCopy().put("size", size).put("track_total_hits", false);
     body.putArray("sort").add("_score").add("text");
     if (options.skipsDuplicates()) {
       body.putObject("collapse").put("field", "text");
     }
-    JsonNode resized = entry.deepCopy();
+    ObjectNode resized = entry.deepCopy();
+    excluded.forEach(
+        each ->
+            CompletionExclusions.addOption(
+                resized, each.indexName(), each.hit().id(), getText(each)));
     resized.withObjectProperty("completion").put("size", size);
     return rendering.parseDerived(body, InternalOptions.ofCompletion(resized));
   }
@@ -64,8 +73,10 @@ final class CompletionSuggester implements Suggester {
 
   @Override
   public CompletableFuture<SearchResponse> runSearches(
-      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher, StepExecutor executor) {
-    return findDistinctDocuments(options.size(), searcher);
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
+      StepExecutor executor,
+      int featureLevel) {
+    return findDistinctDocuments(options.size(), searcher, featureLevel);
   }
 
   /**
@@ -73,27 +84,58 @@ final class CompletionSuggester implements Suggester {
    * Only the coordinator knows those texts, so it drops the repeats and asks for more hits.
    */
   private CompletableFuture<SearchResponse> findDistinctDocuments(
-      int hitCount, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+      int hitCount,
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
+      int featureLevel) {
     return searcher
-        .apply(createSearch(hitCount))
+        .apply(createSearch(hitCount, List.of()))
         .thenCompose(
             response -> {
-              Set<List<String>> documents = new HashSet<>();
-              List<SearchResponse.FetchedHit> hits =
-                  response.hits().stream()
-                      .filter(each -> documents.add(List.of(each.indexName(), each.hit().id())))
-                      .limit(options.size())
-                      .toList();
+              List<FetchedHit> hits = selectOptions(response.hits().stream());
+              SearchResponse result = response.withHits(hits.size(), hits);
+              if (hits.size() == options.size() || response.hits().size() < hitCount) {
+                return CompletableFuture.completedFuture(result);
+              }
+              if (hitCount == CompletionOptions.MAX_SIZE) {
+                return featureLevel < FeatureLevel.FOURTH
+                    ? CompletableFuture.completedFuture(result)
+                    : findFurtherDocuments(result, searcher);
+              }
               int nextHitCount =
                   Math.min(hitCount * SIZE_GROWTH_FACTOR, CompletionOptions.MAX_SIZE);
-              if (hits.size() == options.size()
-                  || response.hits().size() < hitCount
-                  || nextHitCount == hitCount) {
-                return CompletableFuture.completedFuture(response.withHits(hits.size(), hits));
-              }
-              return findDistinctDocuments(nextHitCount, searcher)
+              return findDistinctDocuments(nextHitCount, searcher, featureLevel)
                   .thenApply(next -> next.withEarlierRound(response));
             });
+  }
+
+  /** Each round excludes the options of {@code earlier}, so its first hit is a new one. */
+  private CompletableFuture<SearchResponse> findFurtherDocuments(
+      SearchResponse earlier, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+    return searcher
+        .apply(createSearch(options.size(), earlier.hits()))
+        .thenCompose(
+            response -> {
+              List<FetchedHit> hits =
+                  selectOptions(Stream.concat(earlier.hits().stream(), response.hits().stream()));
+              SearchResponse result =
+                  response.withHits(hits.size(), hits).withEarlierRound(earlier);
+              return hits.size() == options.size() || response.hits().size() < options.size()
+                  ? CompletableFuture.completedFuture(result)
+                  : findFurtherDocuments(result, searcher);
+            });
+  }
+
+  /** Returns the first hit of each of the first {@code size} documents, by descending score. */
+  private List<FetchedHit> selectOptions(Stream<FetchedHit> hits) {
+    Set<List<String>> documents = new HashSet<>();
+    return hits.filter(each -> documents.add(List.of(each.indexName(), each.hit().id())))
+        .limit(options.size())
+        .sorted(Comparator.comparingDouble(each -> -each.hit().score()))
+        .toList();
+  }
+
+  private static String getText(FetchedHit fetched) {
+    return fetched.hit().sortValues().get(1).textValue();
   }
 
   @Override
@@ -106,10 +148,10 @@ final class CompletionSuggester implements Suggester {
         0,
         options.text().length(),
         () -> {
-          for (SearchResponse.FetchedHit fetched : response.hits()) {
+          for (FetchedHit fetched : response.hits()) {
             List<JsonNode> values = fetched.hit().sortValues();
             json.writeStartObject();
-            json.writeStringField("text", values.get(1).textValue());
+            json.writeStringField("text", getText(fetched));
             SearchJson.writeHitFields(json, rendering, fetched, format, memory);
             writeContext(json, values.get(2).textValue());
             json.writeEndObject();

@@ -68,7 +68,9 @@ final class PhraseSuggester implements Suggester {
 
   @Override
   public CompletableFuture<SearchResponse> runSearches(
-      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher, StepExecutor executor) {
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
+      StepExecutor executor,
+      int featureLevel) {
     responses.clear();
     results.clear();
     return fetchCounts(corrector.getCandidateRequest(), searcher, executor)

@@ -21,7 +21,9 @@ interface Suggester {
   String getTypeName();
 
   CompletableFuture<SearchResponse> runSearches(
-      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher, StepExecutor executor);
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
+      StepExecutor executor,
+      int featureLevel);
 
   /** Writes the elements of the entry's array from the result of {@link #runSearches}. */
   void writeEntries(

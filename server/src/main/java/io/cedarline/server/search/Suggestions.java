@@ -89,7 +89,7 @@ final class Suggestions {
     for (Suggester suggester : suggesters.values()) {
       steps =
           steps
-              .thenCompose(_ -> suggester.runSearches(searcher, executor))
+              .thenCompose(_ -> suggester.runSearches(searcher, executor, featureLevel))
               .thenAccept(responses::add);
     }
     return steps

@@ -45,7 +45,9 @@ final class TermSuggester implements Suggester {
 
   @Override
   public CompletableFuture<SearchResponse> runSearches(
-      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher, StepExecutor executor) {
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
+      StepExecutor executor,
+      int featureLevel) {
     return searches.fetchAnswers(request, searcher, executor);
   }
 
