@@ -1,7 +1,6 @@
 package io.cedarline.search.matching;
 
 import io.cedarline.common.runtime.Cancellation;
-import io.cedarline.search.compile.CompileBudget;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.NestedPaths;
@@ -34,8 +33,8 @@ import org.apache.lucene.util.DocIdSetBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Matches, with a constant score, the saved queries that match any document of a batch. The
- * searching thread owns an instance.
+ * Matches the saved queries that match any document of a batch. The searching thread owns an
+ * instance.
  */
 public final class PercolateQuery extends Query {
   private final String field;
@@ -44,12 +43,12 @@ public final class PercolateQuery extends Query {
   /** The passes of a search share the matches of a segment. */
   private final Map<IndexReader.CacheKey, DocIdSet> matchesBySegment = new HashMap<>();
 
-  private final CompileBudget budget;
+  private final CompileContext context;
 
   private PercolateQuery(CompileContext context, QueryNode.Percolate node) {
     field = node.field();
     batch = new DocumentBatch(context, node.documents());
-    budget = context.budget();
+    this.context = context;
   }
 
   public static Query compileQuery(CompileContext context, QueryNode.Percolate node) {
@@ -115,8 +114,13 @@ public final class PercolateQuery extends Query {
         DocIdSet matches = matchesBySegment.get(key);
         if (matches == null) {
           matches = findMatches(leaf.reader());
-          budget.addPercolatedBytes(matches.ramBytesUsed());
+          context.budget().addPercolatedBytes(matches.ramBytesUsed());
           matchesBySegment.put(key, matches);
+        }
+        if (scoreMode.needsScores()) {
+          return new DefaultScorerSupplier(
+              new SavedQueryScorer(
+                  context, field, batch, leaf.reader(), matches.iterator(), boost));
         }
         return ConstantScoreScorerSupplier.fromIterator(
             matches.iterator(), score(), scoreMode, leaf.reader().maxDoc());
