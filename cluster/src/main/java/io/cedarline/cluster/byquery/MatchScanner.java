@@ -8,6 +8,7 @@ import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.distributedsearch.SearchOptions;
 import io.cedarline.distributedsearch.SearchResponse;
 import io.cedarline.distributedsearch.SearchService;
+import io.cedarline.metadata.routing.Failures;
 import io.cedarline.metadata.state.ByQueryState.Match;
 import io.cedarline.metadata.state.ByQueryState.Pin;
 import io.cedarline.metadata.state.ByQueryState.Plan;
@@ -17,6 +18,7 @@ import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.search.compile.QueryPin;
 import io.cedarline.search.compile.RangeExpansions;
+import io.cedarline.search.query.QueryLimits;
 import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
 import java.util.List;
@@ -40,16 +42,41 @@ record MatchScanner(SearchService search) {
   /** Completes with the terms that a search for the query would use now. */
   CompletableFuture<List<RangeExpansions>> readExpansions(
       Plan plan, Target target, IndexDefinition definition) {
+    return readShardExpansions(plan, target, definition)
+        .thenCompose(parts -> mergeWithinClauseLimit(plan, target, definition, parts));
+  }
+
+  /** The terms of all shards can exceed the limit together with the query's other clauses. */
+  private CompletableFuture<List<RangeExpansions>> mergeWithinClauseLimit(
+      Plan plan, Target target, IndexDefinition definition, List<RangeExpansions> parts) {
+    List<RangeExpansions> merged = RangeExpansions.mergeParts(parts);
+    if (merged.size() == parts.size()) {
+      return CompletableFuture.completedFuture(merged);
+    }
+    return runSearch(
+            plan,
+            target,
+            Json.MAPPER.createObjectNode().put("size", 0).put("track_total_hits", 1),
+            InternalOptions.ofPin(new QueryPin(definition, merged, null).toJson()),
+            _ -> merged)
+        .exceptionallyCompose(
+            failure ->
+                Failures.hasType(failure, QueryLimits.TOO_MANY_CLAUSES)
+                    ? CompletableFuture.completedFuture(parts)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<List<RangeExpansions>> readShardExpansions(
+      Plan plan, Target target, IndexDefinition definition) {
     return runSearch(
         plan,
         target,
         Json.MAPPER.createObjectNode().put("size", 0),
         InternalOptions.ofProbe(new QueryPin(definition, List.of(), null).toJson()),
         response ->
-            RangeExpansions.mergeParts(
-                response.aggregations().stream()
-                    .flatMap(bytes -> RangeExpansions.decodeParts(bytes).stream())
-                    .toList()));
+            response.aggregations().stream()
+                .flatMap(bytes -> RangeExpansions.decodeParts(bytes).stream())
+                .toList());
   }
 
   /** {@code plan} and {@code target} must be those of {@code state}. */
