@@ -194,6 +194,28 @@ class TaskApiIT {
         .hasSize(2);
   }
 
+  @Test
+  void listWithActionsHasATaskOnlyWhileItRuns() throws Exception {
+    cluster.createIndex("listed", TWO_SHARDS);
+    assertStatus(send("POST", "/listed/_bulk?refresh=true", "{\"index\":{}}\n{}\n".repeat(5)), 200);
+    String taskId =
+        startTask(
+            "/listed/_delete_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.01",
+            "{\"query\":{\"match_all\":{}}}");
+    String path = "/_tasks?detailed=true&actions=*delete/byquery";
+
+    JsonNode running = assertStatus(cluster.getNode(1).getClient().get(path), 200);
+    JsonNode others = assertStatus(send("GET", "/_tasks?actions=*reindex", null), 200);
+    assertStatus(
+        send("POST", "/_delete_by_query/" + taskId + "/_rethrottle?requests_per_second=-1", null),
+        200);
+    awaitTask(taskId);
+
+    assertThat(running.at("/nodes/cedarline/tasks").has(taskId)).as("%s", running).isTrue();
+    assertThat(others.get("nodes")).isEmpty();
+    assertThat(assertStatus(send("GET", path, null), 200).get("nodes")).isEmpty();
+  }
+
   private static ApiResponse sendWithKey(int nodeIndex, String path, String body)
       throws IOException {
     return cluster

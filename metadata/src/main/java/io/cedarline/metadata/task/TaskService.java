@@ -154,6 +154,13 @@ public final class TaskService {
         });
   }
 
+  /** Completes with the running tasks, including each whose start was acknowledged by any node. */
+  public CompletableFuture<List<Task>> readRunningTasks() {
+    return metadata
+        .readLatestState(MetadataClient.RESOLVE_TIMEOUT)
+        .thenApply(state -> state.tasks().values().stream().filter(task -> !task.isCompleted()).toList());
+  }
+
   /** Returns the running and the recently completed tasks, oldest first. */
   public List<Task> getTasks() {
     if (!metadata.getState().isFormed()) {

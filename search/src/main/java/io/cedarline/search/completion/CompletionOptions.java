@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * One {@code completion} entry of a search's {@code suggest}.
  *
  * @param text a prefix, or with {@code regex} a regular expression
+ * @param analyzer must exist, but the field's search analyzer applies, as in OpenSearch
  */
 public record CompletionOptions(
     String field,
     String text,
+    @Nullable String analyzer,
     int size,
     boolean skipsDuplicates,
     @Nullable Fuzzy fuzzy,
@@ -73,6 +75,7 @@ public record CompletionOptions(
         new CompletionOptions(
             options.requireString("field"),
             CompletionFieldType.requireUnreserved(input),
+            options.findString("analyzer"),
             options.getInt("size", 5, 1, MAX_SIZE),
             options.getBoolean("skip_duplicates", false),
             fuzzy,

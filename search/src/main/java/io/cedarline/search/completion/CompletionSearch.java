@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.ScoreMode;
@@ -43,6 +44,9 @@ public final class CompletionSearch {
       throw createError("field [" + options.field() + "] is not mapped as [completion]");
     }
     checkContexts(field, options.contexts());
+    if (options.analyzer() != null) {
+      Analyzer _ = context.schema().getAnalyzer(options.analyzer());
+    }
     Term term = new Term(field.getLuceneName(), options.text());
     CompletionQuery query = new PrefixCompletionQuery(field.getSearchAnalyzer(), term);
     Automaton exact =

@@ -14,12 +14,16 @@ import io.cedarline.search.source.RawSlice;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * One statement of a script. Its arithmetic is that of Painless, except that an overflow is an
  * error, and that no fraction is dropped.
  */
 record Assignment(List<String> path, Operator operator, JsonNode operand) {
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?+\\d*+\\.?+\\d*+(?<=[\\d.])([eE][+-]?+\\d++)?+");
+
   enum Operator {
     SET,
     /** {@code a = a + b}, whose result has the wider of the two types. */
@@ -51,6 +55,13 @@ record Assignment(List<String> path, Operator operator, JsonNode operand) {
         };
     if (operator.isAddition() && current.isTextual() && operand.isTextual()) {
       return TextNode.valueOf(current.asText() + operand.asText());
+    } else if (operator.isAddition()
+        && current.isTextual()
+        && operand.isNumber()
+        && !isDecimal(current.asText())) {
+      return TextNode.valueOf(
+          current.asText()
+              + (operand.isIntegralNumber() ? operand.asText() : operand.doubleValue()));
     } else if (!current.isNumber() || !operand.isNumber()) {
       throw createTypeError(current.getNodeType());
     }
@@ -83,6 +94,11 @@ record Assignment(List<String> path, Operator operator, JsonNode operand) {
     return createError(
         "is %s and its operand is %s, but both must be numbers, or strings to concatenate"
             .formatted(currentType, operand.getNodeType()));
+  }
+
+  /** Such a string may be a counter, which Painless would change from "20" to "201". */
+  private static boolean isDecimal(String text) {
+    return DECIMAL.matcher(text.strip()).matches();
   }
 
   private static boolean isInt(JsonNode number) {

@@ -117,6 +117,20 @@ class CompletionTest {
   }
 
   @Test
+  void analyzerMustExistButChangesNoResult() {
+    try (TestShards shards = new TestShards(directory, SCHEMA, 1)) {
+      putInput(shards, "a", "lamp", 1);
+      shards.refresh();
+      String suggestion = "{'prefix':'LA','completion':{'field':'plain','analyzer':'%s'}}";
+
+      assertThat(findCompletions(shards, suggestion.formatted("keyword")))
+          .containsExactly("lamp=1");
+      assertThatThrownBy(() -> findCompletions(shards, suggestion.formatted("absent")))
+          .hasMessageContaining("[absent]");
+    }
+  }
+
+  @Test
   void shardSizeChangesNoResult() {
     try (TestShards shards = new TestShards(directory, SCHEMA, 1)) {
       putInput(shards, "1", "phono", 1);

@@ -7,7 +7,7 @@ public final class TaskIds {
   /** A task belongs to no node, so every task reports this one. */
   static final String NODE = "cedarline";
 
-  private static final String PREFIX = NODE + ":";
+  static final String PREFIX = NODE + ":";
 
   private TaskIds() {}
 

@@ -12,6 +12,8 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
 import io.cedarline.common.security.Principal;
 import io.cedarline.common.security.Role;
+import io.cedarline.common.text.Wildcards;
+import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
@@ -20,6 +22,7 @@ import io.cedarline.metadata.state.Task;
 import io.cedarline.metadata.task.TaskService;
 import io.cedarline.search.parse.JsonOptions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +41,11 @@ public record TaskRoutes(TaskService tasks) {
             .withBody()
             .handledBy(this::handleRollover));
     addStartRoute(router, "/{index}/_repair", this::startRepair);
-    router.add(Route.of(Role.MONITOR, GET).at("/_tasks").handledBy(this::listTasks));
+    router.add(
+        Route.of(Role.MONITOR, GET)
+            .at("/_tasks")
+            .withParameters("actions", "detailed")
+            .handledBy(this::listTasks));
     router.add(
         Route.of(Role.MONITOR, GET)
             .at("/_tasks/{task}")
@@ -110,6 +117,14 @@ public record TaskRoutes(TaskService tasks) {
   }
 
   private CompletableFuture<RestResponse> listTasks(RestRequest request) {
+    QueryParameters parameters = request.getParameters();
+    if (parameters.contains("actions") || parameters.contains("detailed")) {
+      // Every description has its details.
+      boolean _ = parameters.getBoolean("detailed", false);
+      return tasks
+          .readRunningTasks()
+          .thenApply(running -> renderByNode(running, parameters.getList("actions")));
+    }
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode list = body.putArray("tasks");
     for (Task task : tasks.getTasks()) {
@@ -119,6 +134,25 @@ public record TaskRoutes(TaskService tasks) {
       list.add(element);
     }
     return RestResponse.ofJson(200, body).toFuture();
+  }
+
+  /** As in OpenSearch, {@code nodes} is empty unless a task matches {@code actionPatterns}. */
+  private static RestResponse renderByNode(List<Task> running, List<String> actionPatterns) {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ObjectNode nodes = body.putObject("nodes");
+    for (Task task : running) {
+      ObjectNode description = describeTask(task).put("id", formatNumericId(task.id()));
+      String action = description.get("action").asText();
+      if (actionPatterns.isEmpty()
+          || actionPatterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, action))) {
+        nodes
+            .withObjectProperty(TaskIds.NODE)
+            .put("name", TaskIds.NODE)
+            .withObjectProperty("tasks")
+            .set(TaskIds.PREFIX + task.id(), description);
+      }
+    }
+    return RestResponse.ofJson(200, body);
   }
 
   private CompletableFuture<RestResponse> getTask(RestRequest request) {
