@@ -66,3 +66,8 @@
 | `disputed_clock_deletes_live_documents_by_query.py`, against the tester's original | The case `outage` also accepts a 503 while only two disagreeing clocks run. It then starts the third node, and requires the 200. | No node can know the time then (core-98). The check that no live document is deleted covers both requests. |
 | `FilterTimeoutTest.filterPathStopsAfterItsClientHasLeft`, `filter_path_holds_http_workers.py`, `awaited_filter_path_holds_http_workers.py` | Use the patterns `**.x*N` instead of `**.xN`. The scripts send 9,000 ids instead of 3,000. | The former patterns are fast now (limits-20), and the new ones cost about half as much as those did. The limits and assertions are unchanged, and a new test covers `**.xN`. |
 | `CommitRecoveryIT`, `SimulatedSink`, `ScriptedNode` | The first follows new signatures, and the others have new options that are off by default. | No assertion, limit or seed changed. |
+| The simulator's `MajorityCheck`, again | Checks once, at the acknowledgement, and also accepts the last membership in a reachable replica's log. | Stricter: it no longer waits 1 s for a later membership. |
+| `ClusterSimulation`, `confirm_clock` again (T8) | Sends it only if at least half of the running clocks were wrong at once, and some were slow or a node restarted afterwards. | Stricter: a request after a minority's step, or after a forward step that running nodes saw undone, fails the seed. The draws are the same. |
+| `WorkloadRun`, `BenchIT` | Answers during which an epoch began are checked without score bounds. A new test falsifies one of them. | Stricter: they were discarded. |
+| The three scripts that accepted the 409 of a restored task; `ByQueryRestoreTest` | The 409 is the expected failure core-150, outside the controls. Two such tests require that the task finishes. | Stricter: a refusal that changes a document is another violation, and fails the run. |
+| `isolated_node_accepts_deleted_user.py` | Its control accepts a 401 for health. | The control took that right answer for a leak, and failed. The run with the trigger is unchanged. |

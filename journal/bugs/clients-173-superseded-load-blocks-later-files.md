@@ -15,3 +15,4 @@ Found by a model tester of the fixes since 0.4.0, on real processes.
 The case was removed: an unfinished load with ids blocks no file, as in 0.4.0. The refusal never protected much, because a file with ids is not compared with the documents if it comes second.
 A load shows its ids by `--id-field`, or by `only_own_ids` in its progress. So at level 3, which has no progress, one with an `_id` column still blocks.
 `LoadRepeatIT.anUnfinishedFileWithIdsBlocksNoFileWithoutIds` failed without the fix, and replaces `LoadHistoryTest`, whose method is gone.
+`load/superseded_load_blocks_later_files_at_level_3.py` shows the remainder, and is expected to fail.

@@ -12,3 +12,4 @@ Found by a model's reading of the code. A model tester then saw a merge of compl
   by the next search, which reads all keys of the segment.
 - **Still open.** A segment that 0.4.0 wrote has no attribute, and counts as 0 until it is rewritten. Extrapolating from newer segments was rejected:
   one small segment with completions would limit all segments of an index that has few. The limit uses the index's average share of completions.
+  `upgrade/merge_of_earlier_completions_exhausts_heap.py` confirms it, and is expected to fail: such a `_forcemerge` ended an upgraded node with an `OutOfMemoryError`.

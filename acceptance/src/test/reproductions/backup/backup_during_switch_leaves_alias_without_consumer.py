@@ -11,6 +11,8 @@ from operations_support import Deployment, call_checked, read_feed, run_checked
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 
 def switch_alias(url):
     call_checked(url, "PUT", "/_feed/pricing-2", {"index": "listings-2"})

@@ -8,8 +8,8 @@ from load_release_support import run_checked_load, run_killed_load, run_load
 from cluster import CONTROL, run_reproduction, start_single_node
 
 
-def main():
-    with start_single_node() as cluster:
+def main(start_cluster=start_single_node):
+    with start_cluster() as cluster:
         url = cluster.urls[0]
 
         def write_export(title):
@@ -25,4 +25,5 @@ def main():
             return f"exit code {exit_code} for a new row"
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)

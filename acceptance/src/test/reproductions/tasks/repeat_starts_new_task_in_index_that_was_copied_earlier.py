@@ -10,6 +10,7 @@ from backup_proxy_support import PROXY_PORT, start_proxy
 from by_query_support import (
     create_index,
     describe_counts,
+    describe_harmless_refusal,
     is_refused_after_restore,
     list_matching_ids,
 )
@@ -42,6 +43,7 @@ def main():
         print(run_checked("restore", directory, "--url", url))
         for index in INDICES:
             index_documents(url, index, LATER_DOCUMENTS)
+        matches = [list_matching_ids(url, index, QUERY) for index in INDICES]
         status, response = delete_listings(url)
         if status != 200 and not is_refused_after_restore(status, response):
             raise RuntimeError(f"the repetition got {status} {response}")
@@ -49,6 +51,9 @@ def main():
             index: len(LATER_DOCUMENTS.keys() - list_matching_ids(url, index, QUERY))
             for index in INDICES
         }
+        if status != 200:
+            is_unchanged = matches == [list_matching_ids(url, index, QUERY) for index in INDICES]
+            return describe_harmless_refusal() if is_unchanged else "a refusal deleted documents"
         if not any(counts.values()):
             return None
         return f"later documents are deleted: {counts}; the response is {describe_counts(response)}"

@@ -3,14 +3,15 @@ a restore into a new cluster, the advised repetition reports `deleted: 200`, but
 matches of the first index.
 
 A proxy delays the last request of the backup, as further pages of a large index would. --control
-runs the task before the backup has finished the first index. A refusal passes if it changes
-nothing.
+runs the task before the backup has finished the first index. A refusal is the open bug core-150 if
+it changes nothing.
 """
 
 from backup_proxy_support import PROXY_PORT, start_proxy
 from by_query_support import (
     create_index,
     describe_counts,
+    describe_harmless_refusal,
     is_refused_after_restore,
     list_matching_ids,
 )
@@ -50,7 +51,11 @@ def main():
             is_unchanged = counts == dict.fromkeys(INDICES, 100) | (
                 {INDICES[1]: 0} if CONTROL else {}
             )
-            return None if is_unchanged else f"a refused repetition left these matches: {counts}"
+            return (
+                describe_harmless_refusal()
+                if is_unchanged
+                else f"a refused repetition left these matches: {counts}"
+            )
         if status == 200 and not any(counts.values()):
             return None
         return f"the response is {status} {describe_counts(response)}; matches remain: {counts}"

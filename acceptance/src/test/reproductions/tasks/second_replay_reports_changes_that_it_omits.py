@@ -3,14 +3,15 @@ restore, the operator repeats both in their order. The deletion reports `deleted
 nothing.
 
 No client writes after the restore. A proxy delays the last request of the backup, as further pages
-of a large index would. --control reprices before the backup. A refusal passes if it
-changes nothing.
+of a large index would. --control reprices before the backup. A refusal is the open bug
+core-150 if it changes nothing.
 """
 
 from backup_proxy_support import PROXY_PORT, start_proxy
 from by_query_support import (
     create_index,
     describe_counts,
+    describe_harmless_refusal,
     is_refused_after_restore,
     list_matching_ids,
     read_documents,
@@ -56,7 +57,11 @@ def main():
         status, response = delete_listings(url)
         if is_refused_after_restore(status, response):
             is_unchanged = read_documents(url, "listings") == restored_documents
-            return None if is_unchanged else "a refused repetition changed documents"
+            return (
+                describe_harmless_refusal()
+                if is_unchanged
+                else "a refused repetition changed documents"
+            )
         remaining_count = len(list_matching_ids(url, "listings", QUERY))
         if status == 200 and remaining_count == 0:
             return None
