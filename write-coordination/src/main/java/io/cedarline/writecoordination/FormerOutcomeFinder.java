@@ -42,8 +42,16 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
 
     @Override
     public void complete(Optional<WriteOutcome> response, boolean uncertain) {
-      if (location.isUnlisted()) {
-        response.ifPresent(this::completeFromUnlistedIndex);
+      if (location.variant() != null) {
+        response
+            .filter(
+                outcome ->
+                    !belongsToOtherWrite(outcome) && !(outcome instanceof WriteOutcome.Repeated))
+            .ifPresent(this::completeFromVariant);
+      } else if (location.isUnlisted()) {
+        response
+            .filter(outcome -> !belongsToOtherWrite(outcome))
+            .ifPresent(this::completeFromUnlistedIndex);
       } else if (response.orElse(null) instanceof WriteOutcome.Refused refused
           && refused.type().equals(StoredOutcomes.KEY_EXPIRED)) {
         // Another location may still hold the outcome.
@@ -58,14 +66,24 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
     }
 
     /** An outcome of another name or of another request is no attempt of this write. */
+    private static boolean belongsToOtherWrite(WriteOutcome outcome) {
+      return switch (outcome) {
+        case WriteOutcome.Refused refused ->
+            refused.type().equals(StoredOutcomes.KEY_EXPIRED)
+                || refused.type().equals(StoredOutcomes.KEY_AMBIGUOUS);
+        case WriteOutcome.Failed failed -> failed.type().equals(StoredOutcomes.KEY_REUSED);
+        default -> false;
+      };
+    }
+
+    private void completeFromVariant(WriteOutcome outcome) {
+      write.completeFromFormerIndex(outcome, location.indexName(), mutation);
+    }
+
     private void completeFromUnlistedIndex(WriteOutcome outcome) {
       if (outcome instanceof WriteOutcome.Refused refused) {
-        if (!refused.type().equals(StoredOutcomes.KEY_EXPIRED)
-            && !refused.type().equals(StoredOutcomes.KEY_AMBIGUOUS)) {
-          write.complete(refused, false);
-        }
-      } else if (!(outcome instanceof WriteOutcome.Failed failed
-          && failed.type().equals(StoredOutcomes.KEY_REUSED))) {
+        write.complete(refused, false);
+      } else {
         write.recordAmbiguity(
             new WriteOutcome.Refused(
                 StoredOutcomes.KEY_AMBIGUOUS,
@@ -86,7 +104,7 @@ record FormerOutcomeFinder(LeaderDirectory directory, ShardBudget budget) {
               error.getType(),
               "failed to look up the idempotency key %s of [%s]: %s"
                   .formatted(
-                      location.derivation() == IdDerivation.CURRENT
+                      location.derivation() == IdDerivation.CURRENT && location.variant() == null
                           ? "in a former write index"
                           : "among the earlier writes",
                       write.getItem().index(),

@@ -1,6 +1,7 @@
 package io.cedarline.writecoordination;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.error.CedarlineException;
@@ -15,12 +16,15 @@ import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.shard.mutation.NameResolution;
 import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.Precondition;
+import io.cedarline.writecoordination.OutcomeLocation.Variant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -38,6 +42,9 @@ final class MutationFactory {
   /** 120 bits, which Base64 spells in 20 characters. */
   private static final int DERIVED_ID_BYTES = 15;
 
+  /** No index or alias has this name, so a lookup under it matches only outcomes without a name. */
+  private static final String UNUSED_NAME = "_";
+
   /** What makes items alike, so that only their occurrence numbers tell them apart. */
   private sealed interface Subject {}
 
@@ -49,6 +56,12 @@ final class MutationFactory {
   private final Supplier<IdempotencyKey> keyGenerator;
   private final OccurrenceCounter<Subject> occurrences = new OccurrenceCounter<>();
 
+  /** Numbers the items of one id as release 0.1.0 did, whichever names they use. */
+  private final OccurrenceCounter<Subject> requestOrder = new OccurrenceCounter<>();
+
+  /** The backup's name of each index that the request names, and that a restore has renamed. */
+  private final Map<String, String> formerNames = new HashMap<>();
+
   /** The numbered items with a client key, if the request has several index names. */
   private final IdentityHashMap<WriteItem, Subject> subjects = new IdentityHashMap<>();
 
@@ -58,7 +71,11 @@ final class MutationFactory {
   private final @Nullable String requestKeyText;
 
   private @Nullable IdempotencyKey requestKey;
+  private List<WriteItem> digestedItems = List.of();
   private long bulkDigest;
+
+  /** The digest of the same bulk under {@link #formerNames}, once it is needed. */
+  private @Nullable Long formerBulkDigest;
 
   MutationFactory(
       boolean bulk, @Nullable String requestKeyText, Supplier<IdempotencyKey> keyGenerator) {
@@ -139,7 +156,8 @@ final class MutationFactory {
   /** Receives all items of the request, before any template is created. */
   void addItems(List<WriteItem> items) {
     if (requestKeyText != null) {
-      items.forEach(this::addToBulkDigest);
+      digestedItems = items;
+      bulkDigest = computeBulkDigest(Map.of());
     }
     if (items.stream().allMatch(item -> item.index().equals(items.getFirst().index()))) {
       return;
@@ -154,12 +172,24 @@ final class MutationFactory {
     }
   }
 
-  private void addToBulkDigest(WriteItem item) {
-    BinaryWriter output = new BinaryWriter().writeLong(bulkDigest).writeString(item.index());
-    output.writeString(Objects.toString(item.documentId(), ""));
-    output.writeString(Objects.toString(item.idempotencyKey(), ""));
-    fingerprints.computeIfAbsent(item, MutationFactory::computeFingerprint).write(output);
-    bulkDigest = MurmurHash3.hash128x64(output.toByteArray())[0];
+  private long computeBulkDigest(Map<String, String> replacedNames) {
+    long digest = 0;
+    for (WriteItem item : digestedItems) {
+      BinaryWriter output = new BinaryWriter().writeLong(digest);
+      output.writeString(replacedNames.getOrDefault(item.index(), item.index()));
+      output.writeString(Objects.toString(item.documentId(), ""));
+      output.writeString(Objects.toString(item.idempotencyKey(), ""));
+      fingerprints.computeIfAbsent(item, MutationFactory::computeFingerprint).write(output);
+      digest = MurmurHash3.hash128x64(output.toByteArray())[0];
+    }
+    return digest;
+  }
+
+  private long getFormerBulkDigest() {
+    if (formerBulkDigest == null) {
+      formerBulkDigest = computeBulkDigest(formerNames);
+    }
+    return formerBulkDigest;
   }
 
   private Fingerprint getFingerprint(WriteItem item) {
@@ -172,6 +202,15 @@ final class MutationFactory {
     Subject subject = subjects.get(item);
     if (subject != null) {
       occurrences.addResolution(subject, item.index(), target);
+    }
+    IndexMetadata index = target.index();
+    String formerName = index.restoreSource() == null ? null : index.restoreSource().formerName();
+    // The mark of legacy ids lasts as long as the restored outcomes.
+    if (formerName != null
+        && index.legacyIds() != null
+        && item.index().equals(index.name())
+        && formerNames.put(index.name(), formerName) == null) {
+      formerBulkDigest = null;
     }
   }
 
@@ -191,7 +230,7 @@ final class MutationFactory {
   }
 
   Template createTemplate(WriteItem item, WriteTarget target) {
-    return new Template(item, target.index().name());
+    return new Template(item, target);
   }
 
   /** One item with its rank among the items like it, which all its attempts keep. */
@@ -205,7 +244,11 @@ final class MutationFactory {
     private final int seedRank;
     private final int idRank;
 
-    private Template(WriteItem item, String indexName) {
+    /** By index name; empty unless release 0.1.0 may have given the item another number. */
+    private final Map<String, Integer> requestOrderRanks;
+
+    private Template(WriteItem item, WriteTarget target) {
+      String indexName = target.index().name();
       this.item = item;
       key = getKey(item);
       Fingerprint computed = key.generated() ? Fingerprint.NONE : getFingerprint(item);
@@ -215,6 +258,12 @@ final class MutationFactory {
       firstIndexName = indexName;
       firstId = computeNumberedId(indexName);
       idRank = usesBulkKey(item) ? assignRank(new DocumentId(firstId), indexName) : 0;
+      requestOrderRanks =
+          subjects.get(item) instanceof DocumentId id && !target.legacyFenceVersions().isEmpty()
+              ? target.listIndexNames().stream()
+                  .distinct()
+                  .collect(toMap(name -> name, name -> requestOrder.assignRank(id, name, false)))
+              : Map.of();
     }
 
     private int assignRank(Subject counted, String indexName) {
@@ -290,8 +339,37 @@ final class MutationFactory {
       IdDerivation derivation =
           hasOwnKeyWithoutId() ? IdDerivation.LEGACY_FIRST_OCCURRENCE : IdDerivation.CURRENT;
       for (IndexMetadata index : target.unlistedIndices()) {
-        locations.add(new OutcomeLocation(index.uuid(), index.name(), derivation, 0, 0, true));
+        locations.add(
+            new OutcomeLocation(index.uuid(), index.name(), derivation, 0, 0, true, null));
       }
+    }
+
+    /** Returns the other forms in which {@code indexName} may store the outcome of this item. */
+    private List<Variant> listVariants(WriteTarget target, String indexName) {
+      if (!usesBulkKey(item)
+          || key.generated()
+          || (formerNames.isEmpty() && requestOrderRanks.isEmpty())) {
+        return List.of();
+      }
+      int occurrence =
+          computeOccurrence(new DocumentId(computeNumberedId(indexName)), idRank, indexName);
+      List<Variant> variants = new ArrayList<>();
+      if (!formerNames.isEmpty()) {
+        Fingerprint named =
+            fingerprint.withName(formerNames.getOrDefault(item.index(), item.index()));
+        variants.add(new Variant(occurrence, named.withBulkDigest(getFormerBulkDigest())));
+      }
+      int requestOrderRank = requestOrderRanks.getOrDefault(indexName, occurrence);
+      if (requestOrderRank != occurrence) {
+        Fingerprint nameless =
+            target.featureLevel() < FeatureLevel.THIRD
+                ? fingerprint.withShortName(UNUSED_NAME, true, 0)
+                : fingerprint.withName(UNUSED_NAME);
+        // Later releases also stored outcomes without a name, under the current number.
+        variants.add(new Variant(occurrence, nameless));
+        variants.add(new Variant(requestOrderRank, nameless));
+      }
+      return variants;
     }
 
     private void addLegacyLocations(
@@ -300,6 +378,11 @@ final class MutationFactory {
         UUID indexUuid,
         String indexName,
         long keyTimeBound) {
+      for (Variant variant : listVariants(target, indexName)) {
+        locations.add(
+            new OutcomeLocation(
+                indexUuid, indexName, IdDerivation.CURRENT, keyTimeBound, 0, false, variant));
+      }
       Long fenceVersion = hasOwnKeyWithoutId() ? target.legacyFenceVersions().get(indexUuid) : null;
       if (fenceVersion == null) {
         return;
@@ -373,6 +456,16 @@ final class MutationFactory {
     /** Returns what an earlier request sent for this item, if it went to {@code location}. */
     ClientMutation createLookup(
         WriteTarget target, OutcomeLocation location, NameResolution resolution) {
+      Variant variant = location.variant();
+      if (variant != null) {
+        return new ClientMutation(
+            computeNumberedId(location.indexName()),
+            item.operation(),
+            item.precondition(),
+            key.withOccurrence(variant.occurrence()),
+            variant.fingerprint(),
+            resolution);
+      }
       Fingerprint compared =
           createNamedFingerprint(target, true, target.getSwitchMillis(location.indexUuid()));
       return createMutation(location.indexName(), location.derivation(), compared, resolution);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.cluster.backup.BackupService;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.launcher.support.ProgressBar;
 import java.io.IOException;
@@ -196,7 +197,8 @@ public final class RestoreCommand implements Callable<Integer> {
       Manifest.Index index = entry.getValue();
       String name = Objects.requireNonNullElse(newName, index.name());
       ObjectNode request =
-          createRequest(manifest, index).set("definition", adaptDefinition(index, aliases));
+          createRequest(manifest, index, featureLevel)
+              .set("definition", adaptDefinition(index, aliases));
       ConsumerRestore consumers = planConsumers(manifest, index);
       if (newName == null && currentAliases.has(name)) {
         consumers.deleteInterruptedConsumers(index.consumers());
@@ -248,7 +250,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static ObjectNode createRequest(Manifest manifest, Manifest.Index index) {
+  private ObjectNode createRequest(Manifest manifest, Manifest.Index index, int featureLevel) {
     Instant backupTime = Instant.parse(manifest.endTime());
     // The source and earlier restores may have logged events for as long as the backup has existed.
     long ageMillis = Math.max(0, Duration.between(backupTime, Instant.now()).toMillis());
@@ -269,6 +271,9 @@ public final class RestoreCommand implements Callable<Integer> {
             .put("backup_millis", Instant.parse(manifest.startTime()).toEpochMilli());
     if (index.tasks() != null) {
       source.put("holds_tasks", true);
+    }
+    if (newName != null && !newName.equals(index.name()) && featureLevel >= FeatureLevel.FOURTH) {
+      source.put("former_name", index.name());
     }
     return request;
   }

@@ -197,6 +197,12 @@ public final class BackupService {
         spec.nextSequence() < clockSequence
             ? Math.max(clockSequence, MIN_SEQUENCE_GAP)
             : spec.nextSequence() + MIN_SEQUENCE_GAP;
+    if (spec.source() != null
+        && spec.source().formerName() != null
+        && metadata.getState().featureLevel() < FeatureLevel.FOURTH) {
+      throw new CedarlineException(
+          ErrorType.ILLEGAL_ARGUMENT, "[former_name] needs feature level " + FeatureLevel.FOURTH);
+    }
     IndexDefinition definition = spec.createDefinition(indexUuid);
     return metadata
         .submit(

@@ -18,6 +18,8 @@ import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.WriteHistory;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.shard.backup.BackupEvents;
+import io.cedarline.shard.backup.ExportCursor;
+import io.cedarline.shard.backup.ExportPage;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventId;
@@ -25,6 +27,7 @@ import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import io.cedarline.writecoordination.WriteItem;
+import io.cedarline.writecoordination.WriteResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,6 +113,44 @@ class RestoreTest {
             null,
             new IndexMetadata.RestoreSource(source, source, 0));
     return cluster.await(node.getBackups().beginRestore(spec));
+  }
+
+  private List<WriteResult> sendBulk(String indexName, String... ids) {
+    List<WriteItem> items =
+        Stream.of(ids).map(id -> TestDocuments.createIndexItem(indexName, id, "{}", null)).toList();
+    return cluster.await(TestDocuments.writeBulk(node, items, "bulk-1"));
+  }
+
+  @Test
+  void bulkIsARetryUnderTheNewNameOfItsRestoredIndex() {
+    UUID source = cluster.createIndex("former", 1).uuid();
+    List<WriteResult> originals = sendBulk("former", "a", "b");
+    RestoreSpec spec =
+        new RestoreSpec(
+            "listings",
+            new RestoreSpec.Definition("{}", "{}"),
+            List.of(),
+            0,
+            0,
+            0,
+            null,
+            new IndexMetadata.RestoreSource(source, source, 0, true, "former"));
+    UUID restored = cluster.await(node.getBackups().beginRestore(spec));
+    ExportCursor cursor = ExportCursor.startAt(new ShardId(source, HashRange.ALL));
+    while (cursor != null) {
+      ExportPage page = cluster.await(node.getBackups().exportPage(cursor));
+      cluster.await(node.getBackups().importPage(restored, page.rows()));
+      cursor = page.next();
+    }
+    cluster.await(node.getBackups().finishRestore(restored));
+
+    assertThat(sendBulk("listings", "a", "b"))
+        .map(WriteResult::outcome)
+        .isEqualTo(originals.stream().map(WriteResult::outcome).toList());
+    assertThat(sendBulk("listings", "a", "c"))
+        .map(TestDocuments::getStatus)
+        .containsExactly(422, 200);
+    assertThat(sendBulk("listings", "d")).isEqualTo(sendBulk("listings", "d"));
   }
 
   private int sendWrite(WriteItem item) {

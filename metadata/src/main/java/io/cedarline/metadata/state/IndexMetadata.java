@@ -59,14 +59,17 @@ public record IndexMetadata(
    *
    * @param originalUuid the first index in the chain of restores that led to {@code indexUuid}
    * @param holdsTasks whether the backup holds keyed by-query tasks, as from feature level 4
+   * @param formerName the index's name in the backup, if the restore gave it another; null below
+   *     feature level 4
    */
   public record RestoreSource(
       UUID indexUuid,
       UUID originalUuid,
       long backupMillis,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean holdsTasks) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean holdsTasks,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerName) {
     public RestoreSource(UUID indexUuid, UUID originalUuid, long backupMillis) {
-      this(indexUuid, originalUuid, backupMillis, false);
+      this(indexUuid, originalUuid, backupMillis, false, null);
     }
 
     /** Two indices of one backup are created in the order of their names, which means nothing. */

@@ -179,7 +179,8 @@ final class BackupJson {
             parseUuid(uuid),
             parseUuid(options.getString("original_uuid", uuid)),
             readPosition(options, "backup_millis"),
-            options.getBoolean("holds_tasks", false));
+            options.getBoolean("holds_tasks", false),
+            options.findString("former_name"));
     options.rejectUnreadKeys();
     return source;
   }
