@@ -16,4 +16,14 @@ Found by a model tester, on a real process whose clocks ran 800 times as fast.
 - **Tests.** `BackupTest.tombstoneOfAnExternalVersionIsPermanentFromTheFourthLevel`, and `writes/stale_external_version_revives_deleted_document.py`.
 - **Cost.** One row for each id that is deleted with an external version, on each replica and in each backup, until the id is written again. A source that reuses an id with a lower
   version got 409 for a day, and now always does: that request equals a stale one.
-- **Limit.** A delete without a version, an expiry, and any delete below level 4 still keep the version for 24 hours. A document does not record whether its version is external.
+
+## After an expiry, or a delete without a version
+
+Those still kept the version for 24 hours, because a document did not record that its version was external. The record, the document and the tombstone now carry the id's last external version,
+which replaces the special age. Writes without a version pass it on, and such a tombstone is never forgotten.
+
+A flag was rejected on paper. After version 5, an update and a delete, the tombstone has version 7, and would refuse the database's versions 6 and 7 for good. It now guards 7 for a day, as before, and then only 5.
+
+- **Tests.** Two cases of `BackupTest` fail without it. `ExternalVersionTest` covers the two periods, and the script takes `--without-version`.
+- **Cost.** From level 4, up to 9 bytes in each record and row of such an id, and one row for each that expires: 5 million a day if every listing has an external version. A backup page with one has version 3.
+- **Remainder.** A version that was written below level 4 is not marked as external. `upgrade/external_version_of_level_3_is_forgotten.py` is expected to fail.

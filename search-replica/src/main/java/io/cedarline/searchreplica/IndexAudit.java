@@ -46,7 +46,7 @@ final class IndexAudit {
         Table.DOCUMENTS,
         slice,
         row -> {
-          if (row.value() instanceof StoredValue.Live(Document document)) {
+          if (row.value() instanceof StoredValue.Live(Document document, _)) {
             String id = row.key().getDocumentId();
             IndexedDocument expected = row.key().describeDocument(document);
             if (!expected.equals(indexed.remove(id))) {

@@ -171,6 +171,45 @@ class BackupTest {
   }
 
   @Test
+  void restoredDocumentKeepsItsExternalVersionThroughADeleteWithoutOne() {
+    for (ShardCluster cluster : List.of(source, target)) {
+      cluster
+          .nodes
+          .getNodes()
+          .forEach(
+              node -> node.getRuntime().getFeatureLevel().recordCommitted(FeatureLevel.FOURTH));
+    }
+    source.write(setExternalVersion(index("external", "1", "{}"), 9));
+    source.write(index("internal", "1", "{}"));
+    restoreSource();
+    target.write(delete("external", "2"));
+    target.write(delete("internal", "2"));
+
+    ExportPage page =
+        target.nodes.awaitResult(target.getLeader(ROOT).exportPage(ExportCursor.startAt(ROOT)));
+    rows.clear();
+    rows.addAll(BackupRows.decode(page.rows(), INDEX_UUID));
+    assertThat(listIdsThatOutlastAYear()).containsExactly("external");
+  }
+
+  @Test
+  void expiryKeepsAnExternalVersionThatAnUpdateHasRaised() {
+    target
+        .nodes
+        .getNodes()
+        .forEach(node -> node.getRuntime().getFeatureLevel().recordCommitted(FeatureLevel.FOURTH));
+    target.write(setExternalVersion(index("external", "1", "{}"), 9));
+    target.write(update("external", "2", "{'expires':1}"));
+    target.write(index("internal", "1", "{'expires':1}"));
+    target.nodes.runUntil(() -> target.readEvents(ROOT, 0).size() == 5);
+
+    ExportPage page =
+        target.nodes.awaitResult(target.getLeader(ROOT).exportPage(ExportCursor.startAt(ROOT)));
+    rows.addAll(BackupRows.decode(page.rows(), INDEX_UUID));
+    assertThat(listIdsThatOutlastAYear()).containsExactly("external");
+  }
+
+  @Test
   void anOutcomeIsExportedExactlyIfItsDocumentHasItsEffect() {
     List<String> ids = source.loadDocuments(100, "{}");
     source.writeAll(

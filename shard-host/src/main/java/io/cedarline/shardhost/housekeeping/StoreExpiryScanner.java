@@ -160,7 +160,7 @@ final class StoreExpiryScanner implements ExpiryScanner {
   }
 
   private Optional<Entry> findEntry(IndexSchema schema, TableKey key, @Nullable StoredValue value) {
-    if (!(value instanceof StoredValue.Live(Document document))
+    if (!(value instanceof StoredValue.Live(Document document, _))
         || !schema.addsValuesTo(
             selection.field,
             selection.history.selectSchema(key.key().hash(), document.sequence(), schema))) {

@@ -338,7 +338,7 @@ final class ClientEntryBuilder {
     OperationEvaluator.Effect effect;
     long version;
     try {
-      version = OperationEvaluator.assignVersion(mutation, currentValue);
+      version = OperationEvaluator.assignVersion(mutation, currentValue, state.retention());
       effect = prefetched.findPut(mutation, current, validator.getDefinitions());
       if (effect == null) {
         effect =
@@ -397,6 +397,17 @@ final class ClientEntryBuilder {
     nextSequence++;
   }
 
+  /** A stored external version shows level 4, even if this node has yet to learn of it. */
+  private long selectExternalVersion(ClientMutation mutation) {
+    long stored =
+        currentValue == null ? StoredValue.NO_EXTERNAL_VERSION : currentValue.externalVersion();
+    return mutation.precondition() instanceof Precondition.ExternalVersion external
+            && (stored != StoredValue.NO_EXTERNAL_VERSION
+                || log.getFeatureLevel() >= FeatureLevel.FOURTH)
+        ? external.version()
+        : stored;
+  }
+
   private WriteOutcome addEvent(
       ClientMutation mutation,
       RequestKey request,
@@ -416,9 +427,7 @@ final class ClientEntryBuilder {
             mutation.operation() instanceof Operation.Update update && update.returnsSource(),
             after,
             before,
-            type == EventType.DELETE
-                && mutation.precondition() instanceof Precondition.ExternalVersion
-                && log.getFeatureLevel() >= FeatureLevel.FOURTH);
+            selectExternalVersion(mutation));
     records.add(event);
     byteCount += (after == null ? 0L : after.length) + (before == null ? 0 : before.length);
     long sequence = nextSequence++;

@@ -73,20 +73,16 @@ public final class HousekeepingEvaluator {
     for (int i = 0; i < maxCount && byteCount < maxByteCount && mutations.hasNext(); i++) {
       HousekeepingMutation mutation = mutations.next();
       TableKey key = TableKey.ofDocument(indexUuid, mutation.documentId());
-      if (!(log.readValue(key) instanceof StoredValue.Live(Document document))) {
+      if (!(log.readValue(key) instanceof StoredValue.Live live)) {
         continue;
       }
+      Document document = live.document();
       byteCount += document.source().length;
       switch (mutation) {
         case HousekeepingMutation.Expire _ -> {
           if (isExpired.test(document)) {
             history.findCopyBeforeChange(key, document).ifPresent(records::add);
-            records.add(
-                DocumentEvent.ofDelete(
-                    mutation.getOrigin(),
-                    mutation.documentId(),
-                    document.version() + 1,
-                    document.source()));
+            records.add(DocumentEvent.ofExpiry(mutation.getOrigin(), mutation.documentId(), live));
           }
         }
         case HousekeepingMutation.SnapshotCopy(String documentId, ConsumerPosition consumer) -> {

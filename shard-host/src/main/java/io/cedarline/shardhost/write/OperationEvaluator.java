@@ -13,6 +13,7 @@ import io.cedarline.shard.mutation.Operation;
 import io.cedarline.shard.mutation.Precondition;
 import io.cedarline.shard.mutation.ReplicaCounts;
 import io.cedarline.shard.mutation.WriteOutcome;
+import io.cedarline.shard.state.RetentionClock;
 import io.cedarline.shard.store.StoredValue;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,8 @@ final class OperationEvaluator {
    *
    * @param currentValue the document, its tombstone, or null
    */
-  static long assignVersion(ClientMutation mutation, @Nullable StoredValue currentValue) {
+  static long assignVersion(
+      ClientMutation mutation, @Nullable StoredValue currentValue, RetentionClock retention) {
     long current =
         switch (currentValue) {
           case StoredValue.Live live -> live.document().version();
@@ -93,7 +95,11 @@ final class OperationEvaluator {
     if (!(mutation.precondition() instanceof Precondition.ExternalVersion external)) {
       return current == NO_VERSION ? 1 : current + 1;
     }
-    if (currentValue instanceof StoredValue.Tombstone tombstone && tombstone.expired()) {
+    if (currentValue instanceof StoredValue.Tombstone tombstone
+        && retention.isPastRetention(tombstone)) {
+      // The versions that writes without one have added are free again.
+      current = tombstone.externalVersion();
+    } else if (currentValue instanceof StoredValue.Tombstone tombstone && tombstone.expired()) {
       // The version that expiry added is still free in the caller's numbering.
       current--;
     }

@@ -73,11 +73,9 @@ public final class PageImporter {
   private static StoredValue resetAge(StoredValue value, long ageMillis) {
     return switch (value) {
       case StoredValue.Live _ -> value;
-      case StoredValue.Tombstone tombstone
-          when tombstone.ageMillis() == StoredValue.Tombstone.PERMANENT ->
-          value;
       case StoredValue.Tombstone tombstone ->
-          new StoredValue.Tombstone(tombstone.version(), ageMillis, tombstone.expired());
+          new StoredValue.Tombstone(
+              tombstone.version(), ageMillis, tombstone.expired(), tombstone.externalVersion());
       case StoredValue.Outcome stored ->
           new StoredValue.Outcome(
               stored.fingerprint(), stored.outcome(), ageMillis, stored.keyTimeMillis());

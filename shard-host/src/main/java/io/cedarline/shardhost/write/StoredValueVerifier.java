@@ -82,7 +82,7 @@ public final class StoredValueVerifier {
 
   private static @Nullable IndexedDocument describeValue(
       TableKey key, @Nullable StoredValue value) {
-    return value instanceof StoredValue.Live(Document document)
+    return value instanceof StoredValue.Live(Document document, _)
         ? key.describeDocument(document)
         : null;
   }

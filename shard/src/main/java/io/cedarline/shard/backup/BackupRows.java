@@ -40,7 +40,10 @@ public final class BackupRows {
   /** No exported page is larger: its last step reads about 1 MiB and one more row. */
   public static final int MAX_BYTE_COUNT = 16 << 20;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** The version of a page without external versions, which feature level 3 and earlier read. */
+  private static final int PREVIOUS_FORMAT_VERSION = 2;
 
   private BackupRows() {}
 
@@ -54,7 +57,11 @@ public final class BackupRows {
   }
 
   public static byte[] encode(List<Row> rows) {
-    BinaryWriter output = new BinaryWriter().writeByte(FORMAT_VERSION);
+    boolean hasExternalVersion =
+        rows.stream()
+            .anyMatch(row -> row.value().externalVersion() != StoredValue.NO_EXTERNAL_VERSION);
+    BinaryWriter output =
+        new BinaryWriter().writeByte(hasExternalVersion ? FORMAT_VERSION : PREVIOUS_FORMAT_VERSION);
     CODEC.encoder().accept(rows, output);
     Checksums.appendChecksum(output);
     return output.toByteArray();
@@ -94,7 +101,7 @@ public final class BackupRows {
     if (!isValid) {
       throw new CorruptDataException("key [" + key.key() + "] does not match its value");
     }
-    if (row.value() instanceof StoredValue.Live(Document document)) {
+    if (row.value() instanceof StoredValue.Live(Document document, _)) {
       validateSource(document.source(), "document [" + key.getDocumentId() + "]");
     }
   }

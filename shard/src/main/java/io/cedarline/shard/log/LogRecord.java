@@ -8,6 +8,7 @@ import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.WriteOutcome;
 import io.cedarline.shard.store.StoreChange;
+import io.cedarline.shard.store.StoredValue;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,7 @@ public sealed interface LogRecord {
    *
    * @param request present exactly if the origin is {@code CLIENT}
    * @param returnsSource whether the stored outcome includes {@code after}
-   * @param hasPermanentTombstone whether this is a client's delete whose version is never
-   *     forgotten; only from feature level 4
+   * @param externalVersion as in {@link StoredValue#externalVersion}, after this event
    */
   record DocumentEvent(
       Origin origin,
@@ -42,7 +42,7 @@ public sealed interface LogRecord {
       boolean returnsSource,
       byte @Nullable [] after,
       byte @Nullable [] before,
-      boolean hasPermanentTombstone)
+      long externalVersion)
       implements EventRecord {
 
     public DocumentEvent(
@@ -54,7 +54,16 @@ public sealed interface LogRecord {
         boolean returnsSource,
         byte @Nullable [] after,
         byte @Nullable [] before) {
-      this(origin, type, documentId, version, request, returnsSource, after, before, false);
+      this(
+          origin,
+          type,
+          documentId,
+          version,
+          request,
+          returnsSource,
+          after,
+          before,
+          StoredValue.NO_EXTERNAL_VERSION);
     }
 
     // A compact constructor loses @Nullable on its array parameters in the class file.
@@ -67,7 +76,7 @@ public sealed interface LogRecord {
         boolean returnsSource,
         byte @Nullable [] after,
         byte @Nullable [] before,
-        boolean hasPermanentTombstone) {
+        long externalVersion) {
       boolean typeAllowed =
           switch (origin) {
             case CLIENT -> type != EventType.COPY && type != EventType.MARKER;
@@ -91,7 +100,7 @@ public sealed interface LogRecord {
       this.returnsSource = returnsSource;
       this.after = after;
       this.before = before;
-      this.hasPermanentTombstone = hasPermanentTombstone;
+      this.externalVersion = externalVersion;
     }
 
     /** Returns an event that restates {@code document}. */
@@ -112,6 +121,21 @@ public sealed interface LogRecord {
         Origin origin, String documentId, long version, byte @Nullable [] before) {
       return new DocumentEvent(
           origin, EventType.DELETE, documentId, version, null, false, null, before);
+    }
+
+    /** Returns the event of the expiry of {@code live}. */
+    public static DocumentEvent ofExpiry(Origin origin, String documentId, StoredValue.Live live) {
+      Document document = live.document();
+      return new DocumentEvent(
+          origin,
+          EventType.DELETE,
+          documentId,
+          document.version() + 1,
+          null,
+          false,
+          null,
+          document.source(),
+          live.externalVersion());
     }
 
     /** Returns false for an event that only restates the document. */

@@ -41,7 +41,11 @@ final class LogRecordCodec {
   static void write(LogRecord record, BinaryWriter output) {
     switch (record) {
       case DocumentEvent event -> {
-        output.writeByte(event.hasPermanentTombstone() ? 15 : 1);
+        if (event.externalVersion() == StoredValue.NO_EXTERNAL_VERSION) {
+          output.writeByte(1);
+        } else {
+          output.writeByte(16).writeVarLong(event.externalVersion());
+        }
         output.writeByte(event.origin().getCode()).writeByte(event.type().getCode());
         output.writeString(event.documentId()).writeVarLong(event.version());
         output.writeNullable(event.request(), RequestKey::write);
@@ -103,7 +107,8 @@ final class LogRecordCodec {
 
   private static LogRecord readFields(int tag, BinaryReader input) {
     return switch (tag) {
-      case 1, 15 -> readDocumentEvent(input, tag == 15);
+      case 1 -> readDocumentEvent(input, StoredValue.NO_EXTERNAL_VERSION);
+      case 16 -> readDocumentEvent(input, input.readVarLong());
       case 2 -> new Marker(Origin.fromCode(input.readByte()), input.readBytes());
       case 3 ->
           new KeyOutcome(input.readString(), RequestKey.read(input), WriteOutcome.read(input));
@@ -135,8 +140,7 @@ final class LogRecordCodec {
     };
   }
 
-  private static DocumentEvent readDocumentEvent(
-      BinaryReader input, boolean hasPermanentTombstone) {
+  private static DocumentEvent readDocumentEvent(BinaryReader input, long externalVersion) {
     Origin origin = Origin.fromCode(input.readByte());
     EventType type = EventType.fromCode(input.readByte());
     String documentId = input.readString();
@@ -146,14 +150,6 @@ final class LogRecordCodec {
     byte[] after = input.readNullableBytes();
     byte[] before = BeforeImages.read(input, after);
     return new DocumentEvent(
-        origin,
-        type,
-        documentId,
-        version,
-        request,
-        returnsSource,
-        after,
-        before,
-        hasPermanentTombstone);
+        origin, type, documentId, version, request, returnsSource, after, before, externalVersion);
   }
 }

@@ -223,7 +223,7 @@ public record ShardEntry(
     TableKey key = TableKey.ofDocument(shard.indexUuid(), event.documentId());
     StoredValue value =
         event.origin() == Origin.EXPIRY && !isVersion1()
-            ? new StoredValue.Tombstone(event.version(), ageMillis, true)
+            ? new StoredValue.Tombstone(event.version(), ageMillis, true, event.externalVersion())
             : toStoredValue(event, sequence, ageMillis);
     changes.add(new StoreChange(key, value));
     RequestKey request = event.request();
@@ -246,10 +246,9 @@ public record ShardEntry(
   public static StoredValue toStoredValue(DocumentEvent event, long sequence, long ageMillis) {
     byte[] after = event.after();
     return after == null
-        ? new StoredValue.Tombstone(
-            event.version(),
-            event.hasPermanentTombstone() ? StoredValue.Tombstone.PERMANENT : ageMillis)
-        : new StoredValue.Live(new Document(event.version(), sequence, after));
+        ? new StoredValue.Tombstone(event.version(), ageMillis, false, event.externalVersion())
+        : new StoredValue.Live(
+            new Document(event.version(), sequence, after), event.externalVersion());
   }
 
   /** Returns the answer to the client write that caused {@code event}, and to its retries. */

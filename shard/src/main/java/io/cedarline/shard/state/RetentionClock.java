@@ -142,12 +142,18 @@ public record RetentionClock(
     return key.findIssueTime().orElse(Long.MAX_VALUE) < watermark;
   }
 
+  /** Returns whether {@code tombstone} guards at most its external version. */
+  public boolean isPastRetention(StoredValue.Tombstone tombstone) {
+    return tombstone.ageMillis() < computeAgeFloor(TOMBSTONE_RETENTION);
+  }
+
   /** Returns whether {@code value} counts as absent. Once true, this stays true. */
   public boolean isForgotten(TableKey key, StoredValue value) {
     return switch (value) {
       case StoredValue.Live _ -> false;
       case StoredValue.Tombstone tombstone ->
-          tombstone.ageMillis() < computeAgeFloor(TOMBSTONE_RETENTION);
+          tombstone.externalVersion() == StoredValue.NO_EXTERNAL_VERSION
+              && isPastRetention(tombstone);
       case StoredValue.Outcome outcome when key.table() == Table.GENERATED_OUTCOMES ->
           outcome.ageMillis() < computeAgeFloor(GENERATED_KEY_RETENTION)
               && outcome.keyTimeMillis() < generatedKeyWatermark;

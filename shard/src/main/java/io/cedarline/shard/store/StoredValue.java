@@ -11,23 +11,41 @@ import io.cedarline.storage.document.StoreReader;
 import java.util.Optional;
 
 /**
- * A value in the document store: a tag byte and the fields in declaration order. The store adds the
- * format version and the checksum. {@code ageMillis} is the shard's logged age at the write.
+ * A value in the document store: a tag byte and the fields in declaration order, of which an absent
+ * external version is omitted. The store adds the format version and the checksum. {@code
+ * ageMillis} is the shard's logged age at the write.
  */
 public sealed interface StoredValue {
   Codec<StoredValue> CODEC = new Codec<>(StoredValue::write, StoredValue::read);
 
+  long NO_EXTERNAL_VERSION = -1;
+
+  /**
+   * Returns the last external version that a client has given this id from feature level 4 on, or
+   * {@link #NO_EXTERNAL_VERSION}. It outlasts later writes without a version, and is never
+   * forgotten.
+   */
+  default long externalVersion() {
+    return NO_EXTERNAL_VERSION;
+  }
+
   /** A document that exists. */
-  record Live(Document document) implements StoredValue {}
+  record Live(Document document, long externalVersion) implements StoredValue {
+    public Live(Document document) {
+      this(document, NO_EXTERNAL_VERSION);
+    }
+  }
 
   /**
    * Remembers the version of a deleted document, so that a new one continues from it.
    *
    * @param expired whether expiry deleted the document, so that no client assigned {@code version}
    */
-  record Tombstone(long version, long ageMillis, boolean expired) implements StoredValue {
-    /** The {@code ageMillis} of a tombstone that is never forgotten. */
-    public static final long PERMANENT = Long.MAX_VALUE;
+  record Tombstone(long version, long ageMillis, boolean expired, long externalVersion)
+      implements StoredValue {
+    public Tombstone(long version, long ageMillis, boolean expired) {
+      this(version, ageMillis, expired, NO_EXTERNAL_VERSION);
+    }
 
     /** Creates the tombstone of a client's delete. */
     public Tombstone(long version, long ageMillis) {
@@ -57,6 +75,9 @@ public sealed interface StoredValue {
     return switch (tag) {
       case 1 -> new Live(Document.CODEC.decoder().apply(input));
       case 2, 4 -> new Tombstone(input.readVarLong(), input.readVarLong(), tag == 4);
+      case 5 -> new Live(Document.CODEC.decoder().apply(input), input.readVarLong());
+      case 6, 7 ->
+          new Tombstone(input.readVarLong(), input.readVarLong(), tag == 7, input.readVarLong());
       case 3 ->
           new Outcome(
               Fingerprint.read(input),
@@ -68,11 +89,16 @@ public sealed interface StoredValue {
   }
 
   default void write(BinaryWriter output) {
+    boolean hasExternalVersion = externalVersion() != NO_EXTERNAL_VERSION;
     switch (this) {
-      case Live live -> Document.CODEC.encoder().accept(live.document, output.writeByte(1));
+      case Live live ->
+          Document.CODEC
+              .encoder()
+              .accept(live.document, output.writeByte(hasExternalVersion ? 5 : 1));
       case Tombstone tombstone ->
           output
-              .writeByte(tombstone.expired ? 4 : 2)
+              .writeByte(
+                  hasExternalVersion ? (tombstone.expired ? 7 : 6) : (tombstone.expired ? 4 : 2))
               .writeVarLong(tombstone.version)
               .writeVarLong(tombstone.ageMillis);
       case Outcome outcome -> {
@@ -80,6 +106,9 @@ public sealed interface StoredValue {
         outcome.outcome.write(output);
         output.writeVarLong(outcome.ageMillis).writeVarLong(outcome.keyTimeMillis + 1);
       }
+    }
+    if (hasExternalVersion) {
+      output.writeVarLong(externalVersion());
     }
   }
 }

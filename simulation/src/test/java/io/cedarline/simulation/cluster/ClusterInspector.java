@@ -233,7 +233,8 @@ public final class ClusterInspector {
   private static void checkSearchIndex(Machine machine, ShardId shard, int generation) {
     Map<String, List<Long>> expected = new TreeMap<>();
     for (StoreEntry entry : scanTable(machine, shard, Table.DOCUMENTS)) {
-      if (StoredValue.CODEC.decode(entry.value()) instanceof StoredValue.Live(Document document)) {
+      if (StoredValue.CODEC.decode(entry.value())
+          instanceof StoredValue.Live(Document document, _)) {
         String id = new TableKey(Table.DOCUMENTS, entry.key()).getDocumentId();
         expected.put(id, List.of(document.sequence()));
       }
