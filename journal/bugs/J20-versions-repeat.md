@@ -23,3 +23,14 @@ For external versions no such bound exists, and the retry of a lost write must g
 ## Outcome in 0.4.0
 
 Both arguments were checked again, and hold. Consumers order events by `seq_no`, which rises in both cases. It is a stated limit.
+
+## The review's two remedies
+
+Both give up strictly rising versions, and aim only at a mirror that passes `version` on as an external one. They were examined on paper, once a document recorded its external version.
+
+| Remedy | Defect |
+|---|---|
+| The expiry of version 5 has version 5 | A mirror with `external` then refuses every such delete, and keeps all expired listings. Today it only drops a relisting with version 6. With `external_gte`, both forms are right. |
+| A restored document's next version jumps, as `_seq_no` does | The backups of all releases do not say which versions are external. One partial update would lift such a document above all of its database's later versions, which then get 409 for good. A document that the backup lacks would still repeat version 1. |
+
+A mirror that passes `seq_no` instead is right in both cases. `backup/restore_repeats_version_of_lost_write.py` now shows the second.

@@ -19,3 +19,11 @@ Found by a model tester of the operator's tools. The fix of [operations-8](opera
 - **Cost.** A new or moved node asks one connected node every 500 ms for each unconfirmed peer. It needs a running seed, or a peer that connects to it.
 - **Limit.** A copy whose `seeds` name a node of the original equals a node that has moved.
 - **Tests.** `IdentityAdmissionTest.inheritedAddressOfANodeThatIsNoSeedIsUsedOnlyOnceASeedReportsIt`, and `copy_with_unseeded_node_joins_original.py`.
+
+## Seeds that name the original
+
+Still open, and shown by `identity/copy_with_original_seed_joins_it.py`. Its steps are also those of a move: stop a node, copy its directory, and start that at a new address with the cluster's seeds.
+Only the operator's intention differs, so the system can only ask.
+
+A review proposed to ask whenever `log/copied` exists. That was not built. Each moved node and each restored disk would wait for an operator instead of catching up, and a copy from a volume snapshot, or an empty
+node with those seeds, has no such record and would still join. Another `cluster-name` for the copy keeps it apart in all these cases.
