@@ -46,5 +46,17 @@ Two cases stay, with their scripts.
 
 | Case | Why |
 |---|---|
-| A shard has written past its full voter, and a second node stops: no reads | Two faults. The one current replica cannot tell that the stopped one is not leading with the full voter's vote. |
+| A shard has written past its full voter, and its leader crashes or is killed: no reads | Two faults. The survivor's last entries may have been acknowledged, or may be missing on the leader and later be overwritten. Only a commit decides that. |
 | Another program takes every free byte before each of three starts: the third exits | Any reserve is finite. Releasing it in parts was rejected on paper: each start would get less than its checkpoint can need. |
+
+## A planned stop of the leader
+
+A leader that got SIGTERM closed at once. Its successor needed a commit in its own term before any read, and the full voter could not store the entries before it.
+A leader with a voter below 512 MiB now hands over first, and stays until it has seen that commit, for up to 3 s (`ReplicaHandle.prepareStop`).
+Other stops are unchanged, and so are the rules of Raft.
+
+The tests are `DiskFaultTest.shardThatHasWrittenPastAFullVoterServesReadsAfterItsLeaderIsStopped` and `disks/lagging_full_voter_stops_reads.py`.
+`disks/killed_leader_beside_full_voter_stops_reads.py` shows what remains.
+
+Confirming reads without that commit, if the successor knows its whole log to be committed, was rejected on paper. It helps only a shard that was idle at the crash, and
+every user of a ReadIndex could then no longer assume that the entries of earlier terms are decided.

@@ -43,7 +43,7 @@ def list_failed_reads(url: str, reads: list) -> list[str]:
     return failures
 
 
-def main(reads: list = READS, stops_leader: bool = False) -> str | None:
+def main(reads: list = READS, stops_leader: bool = False, kills_node: bool = False) -> str | None:
     executable = os.environ.get("CEDARLINE", "bin/cedarline")
     with (
         FaultCluster(3, memory="3gb", cores=3, executable=executable) as cluster,
@@ -72,7 +72,10 @@ def main(reads: list = READS, stops_leader: bool = False) -> str | None:
         if stops_leader and cluster.find_shard_leader("archive") is running:
             running, stopped = stopped, running
         url = running["url"]
-        stop_node(stopped)
+        if kills_node:
+            cluster.kill(stopped)
+        else:
+            stop_node(stopped)
         time.sleep(15)
         failures = list_failed_reads(url, reads)
         log_progress(f"n2 is running: {is_running(full_node)}; health: {get_health(url)}")

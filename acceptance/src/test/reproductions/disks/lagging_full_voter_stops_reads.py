@@ -11,5 +11,6 @@ from cluster import run_reproduction
 
 READS = [("GET", f"/archive/_doc/A0-{number}?timeout=3s", None) for number in range(16)]
 
-enter_mount_namespace()
-run_reproduction(lambda: main(READS, stops_leader=True))
+if __name__ == "__main__":
+    enter_mount_namespace()
+    run_reproduction(lambda: main(READS, stops_leader=True))

@@ -143,6 +143,23 @@ class DiskFaultTest {
   }
 
   @Test
+  void shardThatHasWrittenPastAFullVoterServesReadsAfterItsLeaderIsStopped() {
+    limitUsableSpace(selectNode(false), 0);
+    fixture.saveDocuments("d", 400, SOURCE);
+    SimulatedNode leader = selectNode(true);
+
+    cluster.await(leader.getProcess().close());
+    leader.kill();
+    cluster.runFor(SETTLE_DURATION);
+
+    for (SimulatedNode node : cluster.getRunningNodes()) {
+      assertThat(
+              cluster.await(TestDocuments.getDocument(node.getProcess(), INDEX, "d399")).document())
+          .isNotNull();
+    }
+  }
+
+  @Test
   void acknowledgedEventsThatAwaitTheirTrimAreNoBacklog() {
     fixture.createConsumer("audit", Origin.CLIENT);
     limitUsableSpace(selectNode(false), MIN_USABLE_BYTES / 2);

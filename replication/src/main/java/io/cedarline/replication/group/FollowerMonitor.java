@@ -87,6 +87,10 @@ final class FollowerMonitor {
         >= context.settings().minUsableDiskBytes();
   }
 
+  boolean hasVoterWithoutSpace() {
+    return lowestUsableDiskBytes < context.settings().minUsableDiskBytes();
+  }
+
   long getLowestUsableDiskBytes() {
     return lowestUsableDiskBytes;
   }

@@ -105,6 +105,7 @@ public final class Replica {
             this,
             raft,
             log,
+            followers,
             membershipChanger,
             readHistory,
             new ReplicaExporter(this, raft, groupLog, retention));

@@ -2,6 +2,7 @@ package io.cedarline.replication.group;
 
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ReplicaId;
+import io.cedarline.common.runtime.Futures;
 import io.cedarline.raft.LogEntry;
 import io.cedarline.raft.LogPosition;
 import io.cedarline.raft.Membership;
@@ -20,10 +21,13 @@ import java.util.function.Supplier;
  * and fails if the replica has stopped.
  */
 public final class ReplicaHandle {
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_HANDOVER_POLL_COUNT = 60;
+
   private final Replica replica;
   private final RaftNode raft;
   private final BufferedRaftLog log;
-
+  private final FollowerMonitor followers;
   private final MembershipChanger membershipChanger;
   private final ReadIndexHistory readHistory;
   private final ReplicaExporter exporter;
@@ -32,13 +36,14 @@ public final class ReplicaHandle {
       Replica replica,
       RaftNode raft,
       BufferedRaftLog log,
+      FollowerMonitor followers,
       MembershipChanger membershipChanger,
       ReadIndexHistory readHistory,
       ReplicaExporter exporter) {
     this.replica = replica;
     this.raft = raft;
     this.log = log;
-
+    this.followers = followers;
     this.membershipChanger = membershipChanger;
     this.readHistory = readHistory;
     this.exporter = exporter;
@@ -50,6 +55,28 @@ public final class ReplicaHandle {
 
   public void transferLeadership(ReplicaId target) {
     replica.executeIfRunning(() -> raft.transferLeadership(target));
+  }
+
+  /**
+   * Precedes a planned stop, and never fails. A successor serves reads only after a commit in its
+   * term, for which a voter with a full disk may be unable to store the entries. A leader with such
+   * a voter therefore hands over, and stays for that commit.
+   */
+  public CompletableFuture<Void> prepareStop() {
+    return composeOnLoop(
+            () ->
+                followers.hasVoterWithoutSpace()
+                        && followers.findSuccessor().map(raft::transferLeadership).orElse(false)
+                    ? awaitCommitAfter(raft.getTerm(), MAX_HANDOVER_POLL_COUNT)
+                    : CompletableFuture.completedFuture(null))
+        .exceptionally(_ -> null);
+  }
+
+  private CompletableFuture<Void> awaitCommitAfter(long term, int pollCount) {
+    return pollCount == 0 || log.getTerm(raft.getCommitIndex()) > term
+        ? CompletableFuture.completedFuture(null)
+        : Futures.delay(replica.getLoop(), HANDOVER_POLL_INTERVAL)
+            .thenCompose(_ -> composeOnLoop(() -> awaitCommitAfter(term, pollCount - 1)));
   }
 
   public CompletableFuture<ReplicaId> addMember(NodeId node, boolean isSearchReplica) {

@@ -375,8 +375,17 @@ public final class LocalReplicationHost implements ReplicationHost {
   public CompletableFuture<Void> close() {
     return runOnControlLoop(
         () -> {
-          copyClient.cancelCopies(_ -> true);
-          return lifecycle.close();
+          return Futures.collectAll(
+                  table.getSlots().stream()
+                      .flatMap(slot -> Stream.ofNullable(table.getReplica(slot.shardId)))
+                      .map(replica -> replica.getHandle().prepareStop())
+                      .toList())
+              .thenCompose(_ -> runOnControlLoop(this::closeReplicas));
         });
+  }
+
+  private CompletableFuture<Void> closeReplicas() {
+    copyClient.cancelCopies(_ -> true);
+    return lifecycle.close();
   }
 }
