@@ -24,3 +24,11 @@ An event of over 64 KiB still waited for the budget.
 `feed/silent_sink_stalls_large_events.py` had once passed without this fix. With the freeze at different times, it passed in two of four more runs. The first guess was that the queue froze before its first answers,
 but the script also passed after waiting for an append to every topic. By the code, a frozen queue gets only the requests that are in flight or collected at that
 moment, and queries afterwards, so a race decides whether they fill the budget. `feed/hung_appends_stall_large_events.py` has a sink that keeps getting full requests.
+
+## Hung sinks with small events
+
+- **Cause.** Any bytes of a failure domain kept its waiters from the headroom, also those of a backlog of small events, which never use the headroom.
+- **Fix.** Only the bytes that a sender has waited for count against its domain. The memory bound is unchanged.
+- **Tests.** `PushDeliveryTest.backlogsOfHungSinksDoNotDelayALargeEventForTheirAddress` and `feed/hung_appends_stall_topic_at_same_address.py`.
+- **What remains.** Hung sinks with large events of their own take their domain's turn (`feed/hung_large_appends_stall_topic_at_same_address.py`).
+  Releasing a reservation once the body is in the socket would cover sinks that read it; that was not built.

@@ -25,7 +25,10 @@ def create_consumer(url: str, name: str, index_name: str, sink_url: str) -> None
 
 
 def main(
-    order_length: int = 0, has_hung_appends: bool = HAS_HUNG_APPENDS, shares_address: bool = False
+    order_length: int = 0,
+    has_hung_appends: bool = HAS_HUNG_APPENDS,
+    shares_address: bool = False,
+    has_large_backlog_events: bool = False,
 ) -> str | None:
     with Deployment() as deployment:
         (node,) = deployment.form_cluster(1, executable=EXECUTABLE)
@@ -44,8 +47,10 @@ def main(
             sink_url = hung_sink.url if has_hung_appends else queue.url
             create_consumer(url, f"consumer-{number}", "listings", sink_url)
         for number in range(40):
-            document_ids = (f"L{number}-{each}" for each in range(250))
-            write_documents(url, "listings", document_ids, {"text": "word " * 800})
+            document_count = 1 if has_large_backlog_events else 250
+            document_ids = (f"L{number}-{each}" for each in range(document_count))
+            source = {"text": "word " * (200_000 // document_count)}
+            write_documents(url, "listings", document_ids, source)
         queue.start().wait_for_port()
         hung_sink.is_available = not CONTROL
         time.sleep(3)

@@ -3,6 +3,7 @@ package io.cedarline.feed.push;
 import io.cedarline.common.index.Limits;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -25,12 +26,14 @@ final class RequestBudget {
 
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final Map<Holder, Long> byteCountsByHolder = new HashMap<>();
+
+  /** The holders of bytes that they have waited for, because they cannot send a small request. */
+  private final Set<Holder> admittedWaiters = new HashSet<>();
+
   private final long headroomBytes;
   private long freeByteCount;
 
-  /**
-   * Only a waiter whose failure domain holds no bytes may use the further {@code headroomBytes}.
-   */
+  /** The further {@code headroomBytes} are for waiters, one of each failure domain at a time. */
   RequestBudget(long byteCount, long headroomBytes) {
     freeByteCount = byteCount;
     this.headroomBytes = headroomBytes;
@@ -58,6 +61,7 @@ final class RequestBudget {
     addBytes(holder, -byteCount);
     for (Waiter waiter = findNextWaiter(); waiter != null; waiter = findNextWaiter()) {
       waiters.remove(waiter);
+      admittedWaiters.add(waiter.holder);
       addBytes(waiter.holder, RESERVATION_BYTES);
       waiter.onReserved.run();
     }
@@ -67,6 +71,7 @@ final class RequestBudget {
     freeByteCount -= byteCount;
     if (byteCountsByHolder.merge(holder, byteCount, Long::sum) == 0) {
       byteCountsByHolder.remove(holder);
+      admittedWaiters.remove(holder);
     }
   }
 
@@ -78,9 +83,7 @@ final class RequestBudget {
       return null;
     }
     Set<String> busyDomains =
-        byteCountsByHolder.keySet().stream()
-            .map(Holder::getFailureDomain)
-            .collect(Collectors.toSet());
+        admittedWaiters.stream().map(Holder::getFailureDomain).collect(Collectors.toSet());
     return waiters.stream()
         .filter(waiter -> !busyDomains.contains(waiter.holder.getFailureDomain()))
         .findFirst()

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted failures of push delivery, in virtual time. */
 class PushDeliveryTest {
@@ -425,6 +426,25 @@ class PushDeliveryTest {
 
     for (int eventCount = 1; eventCount <= 10; eventCount++) {
       shared.commitWrites(1);
+      shared.scheduler.runFor(Duration.ofMillis(300));
+      assertThat(shared.sink.getTopic("fast").getEventCount()).isEqualTo(eventCount);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 4000})
+  void backlogsOfHungSinksDoNotDelayALargeEventForTheirAddress(int outageMillis) {
+    ModelCluster shared = new ModelCluster(1, 1);
+    shared.addConsumer("fast", true, Origin.CLIENT);
+    for (int i = 0; i < 40; i++) {
+      shared.addConsumer("hung-" + i, true, Origin.EXPIRY);
+      shared.sink.getTopic("hung-" + i).dropAppends();
+    }
+    IntStream.range(0, 100).forEach(i -> shared.commitEvent("L" + i, Origin.EXPIRY, 20_000));
+    shared.scheduler.runFor(Duration.ofMillis(outageMillis));
+
+    for (int eventCount = 1; eventCount <= 10; eventCount++) {
+      shared.commitEvent("order", Origin.CLIENT, 1 << 20);
       shared.scheduler.runFor(Duration.ofMillis(300));
       assertThat(shared.sink.getTopic("fast").getEventCount()).isEqualTo(eventCount);
     }
