@@ -29,6 +29,7 @@ import io.cedarline.metadata.fence.Fences;
 import io.cedarline.metadata.fence.RoutedFences;
 import io.cedarline.metadata.group.ClusterFormation;
 import io.cedarline.metadata.group.CommandTypes;
+import io.cedarline.metadata.group.FeatureLevelRaiser;
 import io.cedarline.metadata.group.HeartbeatSender;
 import io.cedarline.metadata.group.LocalState;
 import io.cedarline.metadata.group.MetadataClient;
@@ -462,6 +463,10 @@ public final class ClusterNode {
 
   public MetadataClient getMetadata() {
     return metadata;
+  }
+
+  public FeatureLevelRaiser getLevelRaiser() {
+    return new FeatureLevelRaiser(getMetadata(), getPorts().runtime().getClock(), controlLoop);
   }
 
   public Fences getFences() {

@@ -144,6 +144,21 @@ class FeatureLevelTest {
   }
 
   @Test
+  void raiseWaitsForTheHeartbeatOfAResumedNodeButNotForAPausedOne() {
+    formCluster(0);
+    SimulatedNode node = addUpgradedNode();
+    FeatureLevelRaiser raiser = cluster.getProcess(0).getLevelRaiser();
+    node.getRuntime().pause();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThatThrownBy(() -> cluster.await(raiser.raiseLevel(3, TIMEOUT)))
+        .hasMessageContaining("node [n3] is down");
+
+    node.getRuntime().resume();
+
+    assertThat(cluster.await(raiser.raiseLevel(3, TIMEOUT)).featureLevel()).isEqualTo(3);
+  }
+
+  @Test
   void nodeThatWasRolledBackDuringARaiseStopsWithoutRegistering() {
     formCluster(0);
     SimulatedNode node = addUpgradedNode();

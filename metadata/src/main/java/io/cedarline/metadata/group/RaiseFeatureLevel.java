@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Commits a feature level, if every registered node is running and supports it. */
 public record RaiseFeatureLevel(int level) implements MetadataCommand {
-  private static final ErrorType REFUSED = new ErrorType(409, "feature_level_exception");
+  static final ErrorType REFUSED = new ErrorType(409, "feature_level_exception");
 
   @Override
   public List<CommandTarget> listTargets(ClusterState state) {

@@ -92,7 +92,8 @@ final class Routes {
     new BackupRoutes(node.getBackups(), node.getFences()).register(router);
     new ConsoleRoutes(node.getFeed().getRecentEvents()).register(router);
     new MetricsRoutes(node).register(router);
-    new FeatureLevelRoutes(node.getMetadata(), node.getPorts().transport()).register(router);
+    new FeatureLevelRoutes(node.getMetadata(), node.getLevelRaiser(), node.getPorts().transport())
+        .register(router);
     new ClockRoutes(node.getClockJumps()).register(router);
     new FenceRoutes(node.getMetadata()).register(router);
     new SecurityRoutes(

@@ -17,8 +17,8 @@ import io.cedarline.http.RestRequest;
 import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
+import io.cedarline.metadata.group.FeatureLevelRaiser;
 import io.cedarline.metadata.group.MetadataClient;
-import io.cedarline.metadata.group.RaiseFeatureLevel;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.NodeMetadata;
 import io.cedarline.metadata.state.Release;
@@ -27,7 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Shows the cluster's feature level and the release of each node, and raises the level. */
-public record FeatureLevelRoutes(MetadataClient metadata, Transport transport) {
+public record FeatureLevelRoutes(
+    MetadataClient metadata, FeatureLevelRaiser raiser, Transport transport) {
   private static final Logger LOG = LoggerFactory.getLogger(FeatureLevelRoutes.class);
   private static final String PATH = "/_cluster/feature_level";
 
@@ -60,8 +61,8 @@ public record FeatureLevelRoutes(MetadataClient metadata, Transport transport) {
         request
             .getParameters()
             .getInt("level", FeatureLevel.FIRST, FeatureLevel.FIRST, Integer.MAX_VALUE);
-    return metadata
-        .submit(new RaiseFeatureLevel(level), parseTimeout(request))
+    return raiser
+        .raiseLevel(level, parseTimeout(request))
         .thenApply(
             state -> {
               LOG.info("[{}] set the feature level to {}", request.getPrincipal().name(), level);
