@@ -7,7 +7,11 @@ Found by a model tester of the operator's tools.
 - **Fix.** `GET /_nodes/{node}/_drain` and health also report the node's shards that have no leader.
 - **Rejected on paper.** Counting live voters in the cluster state: that misses suspect and failed replicas.
 - **Cost.** The status of an unfinished drain includes a health request, which takes up to 4 s if a node hangs.
-- **Limit.** A move that waits for an unresolved key, or for space on a voter, is still explained only by the leader's log or by health.
 - **Test.** `DrainTest.drainOfADeadNodeReportsItsShardsWithoutALeader`.
-- **Still open.** Only `CopyComparison` on the shard's leader knows of the unresolved key, so the status needs a new message; that was not
-  attempted. `WrongValueTest.drainReportsAnUnresolvedKey` is expected to fail.
+
+## An unresolved key
+
+- **Cause.** Only `CopyComparison` on the shard's leader knew that a key without a majority value held up the move.
+- **Fix.** From feature level 4, the status of an unfinished drain asks the live nodes for such shards (`UnverifiedCopies`), and names one.
+- **Test.** `WrongValueTest.drainReportsAnUnresolvedKey`, which was expected to fail. It also follows the advice, until the shard has moved.
+- **Cost.** One more request to each node, which takes up to 1 s if a node hangs.

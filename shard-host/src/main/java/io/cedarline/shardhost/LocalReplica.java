@@ -425,6 +425,11 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
   }
 
   @Override
+  public boolean hasUnverifiedCopy() {
+    return machine.hasUnverifiedCopy();
+  }
+
+  @Override
   public ShardStatus getStatus() {
     return StatusReports.create(context, machine.getViews(), writeBlockReason);
   }

@@ -75,7 +75,7 @@ final class ShardStateMachine implements StateMachine {
   private final AtomicLong keylessWriteCount = new AtomicLong();
   private volatile ShardState state;
   private volatile @Nullable Leadership leadership;
-  private @Nullable Repairer repairer;
+  private volatile @Nullable Repairer repairer;
   private volatile @Nullable SnapshotLogger snapshotLogger;
   private volatile @Nullable ShardUnavailableException closeCause;
 
@@ -314,6 +314,11 @@ final class ShardStateMachine implements StateMachine {
       ended.stop(cause);
     }
     return ended != null;
+  }
+
+  boolean hasUnverifiedCopy() {
+    Repairer current = repairer;
+    return current != null && current.hasUnverifiedCopy();
   }
 
   @Override

@@ -145,5 +145,8 @@ public interface ShardReplica {
   /** Returns whether this replica believes that it leads and can evaluate writes. */
   boolean isLeader();
 
+  /** Returns whether this replica leads, and a key without a majority value holds up a move. */
+  boolean hasUnverifiedCopy();
+
   ShardStatus getStatus();
 }

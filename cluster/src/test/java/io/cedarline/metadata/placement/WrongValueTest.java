@@ -244,7 +244,6 @@ class WrongValueTest {
   }
 
   @Test
-  @KnownIssue(id = "operations-18", message = "problem of the waiting drain")
   void drainReportsAnUnresolvedKey() {
     rebuildReplicaWithDisputedKey();
     addNodes(cluster, 1);
@@ -258,7 +257,10 @@ class WrongValueTest {
                 .getPlacement()
                 .getDrainStatus(leader.getId(), SimulatedCluster.TIMEOUT));
     assertThat(status.isCompleted()).isFalse();
-    assertThat(status.problem()).as("problem of the waiting drain").isNotNull();
+    assertThat(status.problem()).contains("no majority value");
+
+    writeDisputedDocument();
+    fixture.writeUntil(() -> !fixture.getRoutes().getFirst().getNodes().contains(leader.getId()));
   }
 
   private void rebuildReplicaWithDisputedKey() {

@@ -202,6 +202,11 @@ final class ModelReplica implements ShardReplica {
   }
 
   @Override
+  public boolean hasUnverifiedCopy() {
+    return false;
+  }
+
+  @Override
   public ShardStatus getStatus() {
     throw new AssertionError("the feed must use only the feed state");
   }

@@ -46,6 +46,15 @@ public record DrainStatus(
             .formatted(node, refusal.node(), refusal.reason()));
   }
 
+  DrainStatus withUnverifiedCopy(ShardId shardId) {
+    return new DrainStatus(
+        node,
+        draining,
+        replicaCount,
+        "the drain of node [%s] waits: the replicas of shard [%s] differ in a key that has no majority value, which the log of its leader names; write that document again"
+            .formatted(node, shardId));
+  }
+
   /** Returns the {@link #problem} of each drain that has one. */
   public static List<String> listProblems(ClusterState state, List<ShardId> leaderlessShards) {
     return state.nodes().values().stream()

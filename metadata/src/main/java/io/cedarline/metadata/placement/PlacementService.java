@@ -15,6 +15,7 @@ import io.cedarline.common.transport.Transport;
 import io.cedarline.common.transport.TransportException;
 import io.cedarline.metadata.group.ClusterController;
 import io.cedarline.metadata.group.MetadataClient;
+import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.replication.ReplicationHost;
 import io.cedarline.shard.LocalShards;
 import io.cedarline.storage.log.LogStore;
@@ -44,6 +45,7 @@ public final class PlacementService {
   private final PlacementController controller;
   private final ClusterController pacedController;
   private final RefusedCopies refusedCopies;
+  private final UnverifiedCopies unverifiedCopies;
 
   public PlacementService(
       NodeRuntime runtime,
@@ -57,6 +59,7 @@ public final class PlacementService {
     this.transport = transport;
     this.metadata = metadata;
     refusedCopies = new RefusedCopies(clock, transport);
+    unverifiedCopies = new UnverifiedCopies(transport, shards);
     PlacementAgent agent = new PlacementAgent(transport, replication, shards, refusedCopies);
     agent.registerHandlers();
     controller = new PlacementController(clock, settings, agent::sendAction);
@@ -117,7 +120,16 @@ public final class PlacementService {
   }
 
   public CompletableFuture<DrainStatus> getDrainStatus(NodeId node, Duration timeout) {
-    return metadata.readLatestState(timeout).thenApply(state -> DrainStatus.of(state, node));
+    return metadata.readLatestState(timeout).thenCompose(state -> describeDrain(state, node));
+  }
+
+  private CompletableFuture<DrainStatus> describeDrain(ClusterState state, NodeId node) {
+    DrainStatus status = DrainStatus.of(state, node);
+    return !status.draining() || status.isCompleted() || status.problem() != null
+        ? CompletableFuture.completedFuture(status)
+        : unverifiedCopies
+            .findShard(state, node)
+            .thenApply(shardId -> shardId.map(status::withUnverifiedCopy).orElse(status));
   }
 
   /** Unless {@code status} has a problem, adds that of a node which refuses one of its copies. */

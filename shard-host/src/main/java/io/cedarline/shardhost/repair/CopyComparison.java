@@ -34,6 +34,9 @@ final class CopyComparison {
   private long nextHash;
   private long retryNanos;
 
+  /** Status requests read it on other threads. */
+  private volatile boolean hasUnresolvedKey;
+
   CopyComparison(Leadership leadership) {
     this.leadership = leadership;
     this.context = leadership.context();
@@ -77,6 +80,10 @@ final class CopyComparison {
     return learner;
   }
 
+  boolean hasUnresolvedKey() {
+    return hasUnresolvedKey;
+  }
+
   long getNextHash() {
     return nextHash;
   }
@@ -84,6 +91,7 @@ final class CopyComparison {
   /** Moves past a slice that ends at {@code endHash}, unless it leaves a new member in doubt. */
   CompletableFuture<?> recordSlice(long endHash, SliceRepair.Result result) {
     boolean coversNewMember = replicaNumber > getComparedNumber();
+    hasUnresolvedKey = coversNewMember && result.unresolvedCount() > 0;
     if (coversNewMember
         && (result.unresolvedCount() > 0 || (learner != null && !result.learnerAnswered()))) {
       LOG.warn(

@@ -104,6 +104,11 @@ public final class Repairer implements Job {
                                 round, nextHash, result.unresolvedCount()))));
   }
 
+  /** Any thread. Returns whether a key without a majority value leaves a new member in doubt. */
+  public boolean hasUnverifiedCopy() {
+    return copyComparison.hasUnresolvedKey();
+  }
+
   /** Schedules a comparison, because this replica is the source of a copy. */
   public void handleExport() {
     copyComparison.handleExport();
