@@ -72,7 +72,10 @@ public record IndexMetadata(
       this(indexUuid, originalUuid, backupMillis, false, null);
     }
 
-    /** Two indices of one backup are created in the order of their names, which means nothing. */
+    /**
+     * Two indices of one backup are created in the order of their names, which means nothing. Only
+     * a copy of the original is known to be the later one.
+     */
     private boolean isSiblingOf(RestoreSource other) {
       return backupMillis == other.backupMillis && !indexUuid.equals(other.indexUuid);
     }
@@ -207,8 +210,9 @@ public record IndexMetadata(
             || restoreSource.originalUuid.equals(other.uuid())
             || (other.restoreSource != null
                 && restoreSource.originalUuid.equals(other.restoreSource.originalUuid)
-                && !restoreSource.isSiblingOf(other.restoreSource)
-                && other.creationMillis < creationMillis));
+                && (restoreSource.isSiblingOf(other.restoreSource)
+                    ? other.restoreSource.indexUuid.equals(restoreSource.originalUuid)
+                    : other.creationMillis < creationMillis)));
   }
 
   public IndexMetadata withLegacyIds(@Nullable LegacyIds newLegacyIds) {

@@ -158,7 +158,8 @@ public final class TaskService {
   public CompletableFuture<List<Task>> readRunningTasks() {
     return metadata
         .readLatestState(MetadataClient.RESOLVE_TIMEOUT)
-        .thenApply(state -> state.tasks().values().stream().filter(task -> !task.isCompleted()).toList());
+        .thenApply(
+            state -> state.tasks().values().stream().filter(task -> !task.isCompleted()).toList());
   }
 
   /** Returns the running and the recently completed tasks, oldest first. */

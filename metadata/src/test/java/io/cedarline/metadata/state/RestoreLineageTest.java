@@ -1,0 +1,30 @@
+package io.cedarline.metadata.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarline.common.index.IndexDefinition;
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestoreLineageTest {
+  private static final UUID ORIGINAL_UUID = new UUID(0, 1);
+  private static final UUID COPY_UUID = new UUID(0, 2);
+
+  private static IndexMetadata restoreIndex(UUID sourceUuid, long creationMillis) {
+    UUID uuid = new UUID(1, sourceUuid.getLeastSignificantBits());
+    return IndexMetadata.create(
+            new IndexDefinition("items", uuid, 1, 1, "{}", "{}"), creationMillis)
+        .withRestore(false, new IndexMetadata.RestoreSource(sourceUuid, ORIGINAL_UUID, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {9, 11})
+  void copySupersedesItsOriginalAfterOneRestoreOfBothInAnyOrder(long copyCreationMillis) {
+    IndexMetadata original = restoreIndex(ORIGINAL_UUID, 10);
+    IndexMetadata copy = restoreIndex(COPY_UUID, copyCreationMillis);
+
+    assertThat(copy.supersedes(original)).isTrue();
+    assertThat(original.supersedes(copy)).isFalse();
+  }
+}
