@@ -23,3 +23,4 @@ Found by a model tester of the connectors, on real processes of release 0.4.0.
 - **Rejected on paper.** A timeout in proportion to the size from the start: one lost connection would then delay a 2 MB event by ten minutes.
 - **Tests.** `PushDeliveryTest.timeoutGrowsUntilALargeEventPassesASlowLink` and `feed/large_event_never_passes_slow_sink_link.py`.
 - **Cost.** A sink that answers queries, leaves a large append unanswered and then recovers without closing that connection waits for up to as long again as it has hung.
+  It holds its memory for that time, which can lengthen the remaining wait of [feed-18](feed-18-hung-sinks-hold-request-budget.md).

@@ -10,5 +10,5 @@ Found by a model tester of the fixes for aliases, on real processes; see [its fi
 - **A mistake in the first version.** An evicted id was inserted before the summary, and only the eviction that always followed had merged the two.
   With room to spare, it would have replaced the summary. It is now merged at once.
 - **Tests.** `PullDeliveryTest.everySliceKeepsTheStartOfItsLatestFirstRead`, `ReadStartsTest` and `feed/many_slices_get_unusable_cursors.py`.
-- **Cost.** About 25 bytes of shard state for each such cursor, up to 27 KB for a consumer with 1,024 slices of one shard.
+- **Cost.** About 25 bytes of shard state for each such cursor, up to 27 KB for a consumer with 1,024 slices of one shard. Each applied batch rewrites that state.
 - **Limit.** The state stays bounded, so a cursor can still get the 400 once that many later first reads have missed the shard.
