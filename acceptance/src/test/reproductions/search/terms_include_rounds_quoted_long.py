@@ -10,6 +10,7 @@ from search_support import create_index, index_documents, join_failures, run_sea
 
 from cluster import CONTROL, Cluster, run_reproduction
 
+RUNS_IN_CI = True
 SELLER, NEIGHBOR, OTHER = 9007199254740993, 9007199254740992, 1234567890123456789
 
 
@@ -27,6 +28,11 @@ def main():
             buckets = run_search(url, "listings", body)["aggregations"]["a"]["buckets"]
             if (keys := [bucket["key"] for bucket in buckets]) != expected:
                 failures.append(f"{option} {values} gives the keys {keys}, expected {expected}")
+        body = {"size": 0, "aggs": {"a": {"terms": {"field": "seller", "format": "0"}}}}
+        buckets = run_search(url, "listings", body)["aggregations"]["a"]["buckets"]
+        texts = [bucket["key_as_string"] for bucket in buckets]
+        if not CONTROL and texts != [str(seller) for seller in sorted(sellers)]:
+            failures.append(f"the formatted keys are {texts}")
         return join_failures(failures)
 
 

@@ -115,8 +115,7 @@ record TermsAggregation(
   private static void putKey(ObjectNode output, BucketKey key, ValueFormat format) {
     switch (key) {
       case TermKey(BytesRef term) -> output.put("key", format.formatTerm(term));
-      case LongKey(long value) ->
-          format.putFormattedValue(output.put("key", value), "key", (double) value);
+      case LongKey(long value) -> format.putFormattedKey(output.put("key", value), value);
       case DoubleKey(double value) ->
           format.putFormattedValue(output.put("key", value), "key", value);
     }

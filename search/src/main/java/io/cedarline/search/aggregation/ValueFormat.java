@@ -11,6 +11,7 @@ import io.cedarline.search.aggregation.BucketKey.TermKey;
 import io.cedarline.search.date.DateFormat;
 import io.cedarline.search.mapping.IpFieldType;
 import io.cedarline.search.parse.DecimalFormats;
+import java.math.BigDecimal;
 import java.text.DecimalFormat;
 import java.time.ZoneId;
 import java.util.Locale;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses and prints the values of one aggregation. One thread owns an instance. */
 final class ValueFormat {
+  /** Parsing a decimal takes quadratic time. */
+  private static final int MAX_EXACT_LENGTH = 100;
+
   private final ValueKind kind;
   private final ZoneId timeZone;
   private final long nowMillis;
@@ -115,6 +119,15 @@ final class ValueFormat {
     if (kind == ValueKind.LONG && value.isIntegralNumber() && value.canConvertToLong()) {
       return new LongKey(value.longValue());
     }
+    if (kind == ValueKind.LONG
+        && dateFormat == null
+        && value.asText().length() <= MAX_EXACT_LENGTH) {
+      try {
+        return new LongKey(new BigDecimal(value.asText().strip()).longValueExact());
+      } catch (NumberFormatException | ArithmeticException _) {
+        // It is no long, so it is parsed or refused as a double.
+      }
+    }
     double number = parseValue(value);
     if (number != Math.rint(number)) {
       throw createError("value [" + number + "] is not a whole number");
@@ -158,6 +171,15 @@ final class ValueFormat {
     String text = formatValue(value);
     if (text != null) {
       output.put(name + "_as_string", text);
+    }
+  }
+
+  /** Adds {@code key_as_string} if the key is formatted, without rounding it to a double. */
+  void putFormattedKey(ObjectNode output, long key) {
+    if (decimalFormat == null) {
+      putFormattedValue(output, "key", (double) key);
+    } else {
+      output.put("key_as_string", decimalFormat.format(key));
     }
   }
 
