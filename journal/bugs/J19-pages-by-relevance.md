@@ -36,3 +36,13 @@ A request carries no record of the statistics of the previous page, so only a po
 
 An index of 100,000 documents or more now scores with [epochs of statistics](../statistics-epochs.md), so only a new epoch changes its scores. The limit remains for
 smaller indices, fuzzy terms and phrase prefixes.
+
+## Small indices
+
+These options were compared by reading the code, and none was built. The bug stays open.
+
+| Option | Objection |
+|---|---|
+| Epochs at any size, which `index.search.statistics.min_documents: 0` gives today | As a default, a new term would count as rare for up to a day, and a growing index would begin epochs so often that they would cause the same bug. |
+| Statistics of live documents | A merge would change no score. But scores would differ from OpenSearch's after every edit, and the exact length of a deleted document is in no file but the postings. Any write between the pages would still reorder them. |
+| Return the statistics with a page, and accept them back | No existing client sends them; a point in time already does this. |

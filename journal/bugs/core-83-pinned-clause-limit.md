@@ -15,8 +15,9 @@ That change already searched each shard alone and omitted the ranges of other sh
 **Fix.** Each range's query is rewritten and checked alone, by the `ShardQuery` that searches use. A reader within one range gets that range's query
 without a filter. The lists are merged only up to the clause limit.
 
-**Not fixed.** A merged list of at most 1,024 terms can exceed the limit together with the query's other clauses, although no shard's own terms would.
-This was read in the code. Never merging would remove it, but would multiply the stored terms, of which a task may have 1 MiB, by the number of shards.
+**A third case.** A merged list of at most 1,024 terms can exceed the limit together with the query's other clauses, although no shard's own terms would.
+Never merging would remove it, but would multiply the stored terms, of which a task may have 1 MiB, by the number of shards. So the planner tries the merged list in one
+search, and keeps each shard's terms if that gets `too_many_clauses`. `tasks/merged_prefixes_exceed_clause_limit.py` fails without this.
 
 **Test.** `PinnedClauseLimitTest`, in which the two cases fail without the fix, and `tasks/pinned_prefix_exceeds_clause_limit.py`.
 
