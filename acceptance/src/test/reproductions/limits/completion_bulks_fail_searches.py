@@ -59,6 +59,7 @@ def main() -> str | None:
             time.sleep(0.1)
         thread.join()
         print(f"searches: {dict(statuses)}; the slowest took {max_latency:.1f} s")
+        print(f"{send_checked(url, 'GET', '/listings/_count')['count']} listings are searchable")
         if failures or max_latency > MAX_LATENCY_SECONDS:
             return f"a search took {max_latency:.1f} s; {len(failures)} failed: {failures[:1]}"
         return None

@@ -5,8 +5,12 @@ import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.codec.Codec;
 import io.cedarline.common.codec.Empty;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.shard.state.Generations;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
 import java.util.List;
@@ -31,12 +35,29 @@ public record IndexingReport(ShardId shardId, long logIndex, long bytesPerSecond
   /** Decoding a byte of the log costs this many times less than indexing a byte of a source. */
   private static final int LOG_BYTES_PER_SOURCE_BYTE = 64;
 
-  /** Returns the work of indexing a log entry, in bytes of sources. */
-  public static long measureEntry(long entryByteCount, List<StoreChange> changes) {
+  /**
+   * A completion is indexed once for each of its contexts. The measured rate follows the real cost,
+   * so this only scales the bounds of the window, and its size before the first measurement.
+   */
+  private static final int COMPLETION_CONTEXTS_WEIGHT = 16;
+
+  /**
+   * Returns the work of indexing a log entry, in bytes of sources. Below feature level 4, a replica
+   * may count them without a weight.
+   */
+  public static long measureEntry(
+      long entryByteCount, List<StoreChange> changes, Generations generations, int featureLevel) {
+    IndexDefinition active = generations.active();
+    int weight =
+        featureLevel >= FeatureLevel.FOURTH
+                && active != null
+                && IndexSchema.of(active).hasCompletionContexts()
+            ? COMPLETION_CONTEXTS_WEIGHT
+            : 1;
     long byteCount = entryByteCount / LOG_BYTES_PER_SOURCE_BYTE;
     for (StoreChange change : changes) {
       if (change.value() instanceof StoredValue.Live live) {
-        byteCount += live.document().source().length;
+        byteCount += (long) weight * live.document().source().length;
       }
     }
     return byteCount;

@@ -225,7 +225,7 @@ final class ShardStateMachine implements StateMachine {
         split(logEntry);
         return;
       }
-      batch.add(logEntry, entry);
+      batch.add(logEntry, entry, context.runtime().getFeatureLevel().getCommitted());
       keylessWriteCount.addAndGet(
           ownRecords.stream().filter(ShardStateMachine::isKeylessWrite).count());
       if (!ownRecords.isEmpty()
@@ -364,14 +364,16 @@ final class ShardStateMachine implements StateMachine {
       this.state = state;
     }
 
-    void add(LogEntry logEntry, @Nullable ShardEntry entry) {
+    void add(LogEntry logEntry, @Nullable ShardEntry entry, int featureLevel) {
       state = state.apply(logEntry.index(), entry);
       lastTerm = logEntry.term();
       if (entry == null) {
         return;
       }
       List<StoreChange> entryChanges = entry.getChanges(state.shardId().range());
-      byteCount += IndexingReport.measureEntry(logEntry.estimateByteCount(), entryChanges);
+      byteCount +=
+          IndexingReport.measureEntry(
+              logEntry.estimateByteCount(), entryChanges, state.generations(), featureLevel);
       for (StoreChange change : entryChanges) {
         change.addTo(changes);
         changesDocuments |= change.key().isDocument();

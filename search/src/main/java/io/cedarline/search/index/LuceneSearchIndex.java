@@ -3,6 +3,7 @@ package io.cedarline.search.index;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.mapping.NestedPaths;
+import io.cedarline.search.mapping.PayloadTokenStream;
 import io.cedarline.search.nested.NestedDocuments;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,12 +15,15 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
+import org.apache.lucene.document.Field;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderManager;
@@ -49,6 +53,13 @@ final class LuceneSearchIndex implements SearchIndex {
   /** Half of the merge policy's largest segment, so that it can still merge two of them. */
   private static final long FULL_MERGE_SEGMENT_BYTES = 5L << 29;
 
+  /**
+   * Only a flush builds the FSTs of completions, which is most of their cost. Write admission must
+   * see that cost before a refresh has to pay it.
+   */
+  private static final long MAX_BUFFERED_COMPLETION_BYTES = 2 << 20;
+
+  private final AtomicLong bufferedCompletionBytes = new AtomicLong();
   private final SearchIndexId id;
   private final Path path;
   private final Lock commitLock;
@@ -153,7 +164,14 @@ final class LuceneSearchIndex implements SearchIndex {
       throws IOException {
     Term idTerm = LuceneDocuments.createIdTerm(document.id());
     try {
-      writer.updateDocuments(idTerm, LuceneDocuments.create(schema, document, source));
+      List<List<IndexableField>> block = LuceneDocuments.create(schema, document, source);
+      for (IndexableField field : block.getLast()) {
+        if (field instanceof Field each
+            && each.tokenStreamValue() instanceof PayloadTokenStream completions) {
+          bufferedCompletionBytes.addAndGet(completions.getByteCount());
+        }
+      }
+      writer.updateDocuments(idTerm, block);
     } catch (RuntimeException e) {
       if (writer.getTragicException() != null || !writer.isOpen()) {
         throw e;
@@ -182,7 +200,10 @@ final class LuceneSearchIndex implements SearchIndex {
         id,
         () -> {
           helpers.invokeAll(tasks);
-          if (!bufferBudget.tryResize(id, writer.ramBytesUsed())) {
+          if (bufferedCompletionBytes.get() > MAX_BUFFERED_COMPLETION_BYTES) {
+            flushBuffersInParallel();
+            writer.flush();
+          } else if (!bufferBudget.tryResize(id, writer.ramBytesUsed())) {
             writer.flush();
           }
         });
@@ -204,6 +225,7 @@ final class LuceneSearchIndex implements SearchIndex {
           Collections.<Callable<Boolean>>nCopies(bufferCount, writer::flushNextBuffer));
     }
     bufferBudget.release(id);
+    bufferedCompletionBytes.set(0);
     bufferCount = 0;
     lastFlushDocumentCount = bufferedDocumentCount;
     bufferedDocumentCount = 0;

@@ -61,6 +61,7 @@ public final class IndexSchema {
   private final IndexAnalyzers analyzers;
   private final MappingParser parser;
   private final ParsedMappings mappings;
+  private final boolean hasCompletionContexts;
 
   /** Why the stored analyzers or mappings cannot be built, or null. */
   private final @Nullable String defect;
@@ -81,6 +82,16 @@ public final class IndexSchema {
             && canonicalMappings.toString().contains("\"type\":\"percolator\"");
     parser = new MappingParser(analyzers, keepsLoneWeekYears);
     mappings = ParsedMappings.parse(canonicalMappings, parser);
+    hasCompletionContexts =
+        mappings.fields().values().stream()
+            .anyMatch(
+                field ->
+                    field instanceof CompletionFieldType completion
+                        && !completion.getContextNames().isEmpty());
+  }
+
+  public boolean hasCompletionContexts() {
+    return hasCompletionContexts;
   }
 
   private static IndexSchema readStored(IndexDefinition definition) {

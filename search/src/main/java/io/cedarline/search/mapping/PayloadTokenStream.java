@@ -8,15 +8,22 @@ import org.apache.lucene.analysis.tokenattributes.PayloadAttribute;
 import org.apache.lucene.util.BytesRef;
 
 /** Replays analyzed terms with their payloads. The indexing thread owns an instance. */
-final class PayloadTokenStream extends TokenStream {
+public final class PayloadTokenStream extends TokenStream {
   record Token(BytesRef term, BytesRef payload) {}
 
   private final BytesTermAttribute term = addAttribute(BytesTermAttribute.class);
   private final PayloadAttribute payload = addAttribute(PayloadAttribute.class);
   private final Iterator<Token> tokens;
+  private final long byteCount;
 
   PayloadTokenStream(List<Token> tokens) {
     this.tokens = tokens.iterator();
+    byteCount = tokens.stream().mapToLong(token -> token.term.length + token.payload.length).sum();
+  }
+
+  /** Returns the size of all terms and payloads. */
+  public long getByteCount() {
+    return byteCount;
   }
 
   @Override

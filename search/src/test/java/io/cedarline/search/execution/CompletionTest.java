@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
+import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.json.Json;
+import io.cedarline.search.index.DocumentVersion;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MappedSource;
 import io.cedarline.search.mapping.TestSchemas;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +131,30 @@ class CompletionTest {
           .containsExactly("lamp=1");
       assertThatThrownBy(() -> findCompletions(shards, suggestion.formatted("absent")))
           .hasMessageContaining("[absent]");
+    }
+  }
+
+  @Test
+  void batchOfManyContextsIsFlushedBeforeTheRefresh() {
+    ObjectNode source = TestSchemas.parseJson("{'scoped':'%s'}".formatted("lamp ".repeat(10)));
+    IntStream.range(0, 1000).forEach(shop -> source.withArrayProperty("shop").add("s" + shop));
+    try (TestShards shards = new TestShards(directory, SCHEMA, 1)) {
+      shards
+          .getIndex(0)
+          .upsertAll(
+              IntStream.range(0, 25)
+                  .mapToObj(Integer::toString)
+                  .map(
+                      id ->
+                          new DocumentVersion(
+                              SCHEMA, id, RoutingHash.compute(id), 0, 1, Json.toBytes(source)))
+                  .toList());
+      putInput(shards, "later", "lamp", 1);
+      shards.refresh();
+
+      assertThat(shards.getTargets().getFirst().reader().leaves())
+          .map(leaf -> leaf.reader().maxDoc())
+          .containsExactly(25, 1);
     }
   }
 

@@ -220,7 +220,13 @@ public final class LeaderLog {
           new PendingEntry(index, payload.length, changes, new CompletableFuture<>()));
       pendingByteCount += payload.length;
       indexingWindow.recordEntry(
-          index, IndexingReport.measureEntry(payload.length, changes), isSingleEdit);
+          index,
+          IndexingReport.measureEntry(
+              payload.length,
+              changes,
+              nextState.generations(),
+              context.runtime().getFeatureLevel().getCommitted()),
+          isSingleEdit);
       splitProposed = records.contains(LogRecord.createSplit());
     } catch (RuntimeException | StackOverflowError e) {
       context.runtime().reportDefect("shard [" + shardId + "] failed to append an entry", e);
