@@ -338,6 +338,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     CompletableFuture<RestResponse> result;
     try {
       RequestHead head = request.head();
+      services.router().checkCluster(head.match().route());
       if (head.gzipped() && request.body().size() > 0) {
         request.body().inflate();
       }

@@ -35,6 +35,7 @@ public record Route(
     Set<String> parameters,
     boolean acceptsBody,
     boolean skipsCredentialConfirmation,
+    boolean requiresCluster,
     Consumer<Map<String, String>> overloadListener,
     RestHandler handler) {
 
@@ -44,7 +45,7 @@ public record Route(
 
   /** Starts a GET route that needs no credentials. It must serve only static content. */
   public static Builder ofPublicContent() {
-    return new Builder(Role.MONITOR, true, List.of(Method.GET));
+    return new Builder(Role.MONITOR, true, List.of(Method.GET)).withoutClusterCheck();
   }
 
   /** Collects the parts of a route. */
@@ -56,6 +57,7 @@ public record Route(
     private final Set<String> parameters = new HashSet<>(ResponseFormat.PARAMETERS);
     private boolean acceptsBody;
     private boolean skipsCredentialConfirmation;
+    private boolean requiresCluster = true;
     private Consumer<Map<String, String>> overloadListener = _ -> {};
 
     private Builder(Role role, boolean isPublic, List<Method> methods) {
@@ -97,6 +99,12 @@ public record Route(
       return this;
     }
 
+    /** Declares a handler that also answers correctly before this node has joined a cluster. */
+    public Builder withoutClusterCheck() {
+      requiresCluster = false;
+      return this;
+    }
+
     /** {@code listener} runs on an I/O thread, and must neither block nor throw. */
     public Builder withOverloadListener(Consumer<Map<String, String>> listener) {
       overloadListener = listener;
@@ -114,6 +122,7 @@ public record Route(
           Set.copyOf(parameters),
           acceptsBody,
           skipsCredentialConfirmation,
+          requiresCluster,
           overloadListener,
           handler);
     }

@@ -22,6 +22,7 @@ public final class Router {
 
   private final Node root = new Node();
   private ResponseObserver responseObserver = (_, _, _) -> {};
+  private Runnable clusterCheck = () -> {};
 
   /** A route and the values of its path parameters. */
   record Match(Route route, Map<String, String> pathParameters) {}
@@ -40,6 +41,18 @@ public final class Router {
 
   ResponseObserver getResponseObserver() {
     return responseObserver;
+  }
+
+  /** {@code check} throws a {@code CedarlineException} until this node has joined a cluster. */
+  public void setClusterCheck(Runnable check) {
+    clusterCheck = check;
+  }
+
+  /** Throws if {@code route} requires a cluster, and this node has joined none. */
+  void checkCluster(Route route) {
+    if (route.requiresCluster()) {
+      clusterCheck.run();
+    }
   }
 
   public void add(Route route) {

@@ -69,6 +69,7 @@ public final class MetricsRoutes {
     router.add(
         Route.of(Role.MONITOR, Method.GET)
             .at("/_metrics")
+            .withoutClusterCheck()
             .withoutCredentialConfirmation()
             .handledBy(this::getMetrics));
   }

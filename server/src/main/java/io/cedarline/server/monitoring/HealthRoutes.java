@@ -41,6 +41,7 @@ public final class HealthRoutes {
     router.add(
         Route.of(Role.MONITOR, GET)
             .at("/_cluster/health", "/_cluster/health/{index}")
+            .withoutClusterCheck()
             .withoutCredentialConfirmation()
             .withParameters(HealthCondition.PARAMETERS)
             .withParameters(IndexChangeRoutes.TIMEOUT_PARAMETERS)

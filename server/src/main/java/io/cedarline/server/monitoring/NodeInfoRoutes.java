@@ -42,7 +42,11 @@ public final class NodeInfoRoutes {
   }
 
   public void register(Router router) {
-    router.add(Route.of(Role.MONITOR, GET).at("/").handledBy(_ -> describeLocalNode().toFuture()));
+    router.add(
+        Route.of(Role.MONITOR, GET)
+            .at("/")
+            .withoutClusterCheck()
+            .handledBy(_ -> describeLocalNode().toFuture()));
     router.add(
         Route.of(Role.MONITOR, GET)
             .at("/_nodes", "/_nodes/http", "/_nodes/{nodes}", "/_nodes/{nodes}/http")

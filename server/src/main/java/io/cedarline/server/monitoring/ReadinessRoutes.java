@@ -22,6 +22,7 @@ public record ReadinessRoutes(ClusterNode node) {
     router.add(
         Route.of(Role.MONITOR, GET)
             .at("/_ready")
+            .withoutClusterCheck()
             .withoutCredentialConfirmation()
             .handledBy(_ -> checkReadiness().toFuture()));
   }

@@ -18,6 +18,7 @@ import io.cedarline.http.HttpServer;
 import io.cedarline.http.HttpServerConfig;
 import io.cedarline.http.Router;
 import io.cedarline.metadata.group.LocalState;
+import io.cedarline.metadata.group.MetadataClient;
 import io.cedarline.metadata.placement.PlacementSettings;
 import io.cedarline.replication.ReplicationSettings;
 import io.cedarline.search.index.LuceneOptions;
@@ -133,6 +134,12 @@ public final class Node implements AutoCloseable {
     ClusterCredentials credentials =
         new ClusterCredentials(clusterNode.getMetadata(), clusterNode.getFences());
     Router router = Routes.createRouter(config, clusterNode, credentials, runtime.getClock());
+    router.setClusterCheck(
+        () -> {
+          if (!clusterNode.getMetadata().getState().isFormed()) {
+            throw MetadataClient.createNotFormedError();
+          }
+        });
     HttpServer httpServer = new HttpServer(httpConfig, router, credentials);
     HttpWarmer warmer = HttpWarmer.create(httpServer, clusterNode);
     try {

@@ -20,7 +20,11 @@ import java.util.concurrent.CompletableFuture;
 public record BootstrapRoutes(ClusterNode node) {
   public void register(Router router) {
     router.add(
-        Route.of(Role.ADMIN, POST).at("/_cluster/bootstrap").withBody().handledBy(this::bootstrap));
+        Route.of(Role.ADMIN, POST)
+            .at("/_cluster/bootstrap")
+            .withoutClusterCheck()
+            .withBody()
+            .handledBy(this::bootstrap));
   }
 
   private CompletableFuture<RestResponse> bootstrap(RestRequest request) {

@@ -52,6 +52,7 @@ public record SecurityRoutes(
     router.add(
         Route.of(Role.MONITOR, GET)
             .at("/_security/whoami")
+            .withoutClusterCheck()
             .handledBy(
                 request ->
                     RestResponse.ofJson(200, renderPrincipal(request.getPrincipal())).toFuture()));
