@@ -41,3 +41,9 @@ Other work loaded the machine far beyond its cores during those runs, so they ar
 
 The argument was checked again, and holds for what remains. A wrong value under a valid checksum comes from a process that computed wrongly, and that process
 can also alter the value after any check. A check of replacements would also remove the operator's only remedy for a key that repair cannot resolve. It is a stated limit.
+
+## Attempt: check every write
+
+`experiments/verify-every-write.patch` applies the check to replacements and deletes. The replacement of a wrong value is then refused. But `healthyVoterIsNotRemovedUntilARebuiltReplicaIsCompared`
+fails: after the write that should settle a disputed key, the shard never shrinks. A complete fix needs a parameter by which the operator bypasses the check, which is a new form of the write
+request, and costs every write a lookup on the event loop. That was not built, and the cost was not measured.

@@ -7,3 +7,6 @@ Found by a model tester of the core, on real processes of release 0.4.0.
 - **Fix.** None was built. A document's version and sequence number do not tell whether it was created after the split or only edited since, so a filter
   by them would omit inherited documents. An exact fix must store which ids were created ahead of the scan, in a new replicated form that later splits inherit.
 - **Test.** `tasks/reshard_copies_documents_created_after_split.py` is expected to fail.
+
+A smaller design, also not built: log an inherited document's copy before its first edit, as a snapshot does, and let the scan skip every later sequence number. It needs only a flag in `CopyJob`,
+set from level 4, because a leader of 0.4.0 would log no such copy.
