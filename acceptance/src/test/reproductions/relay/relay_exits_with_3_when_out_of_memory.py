@@ -51,12 +51,14 @@ def main():
             ""
             ""
             ""
+            ""
             "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL",
             f"ssl.keystore.location={key_store}",
             "ssl.keystore.password=test-only",
             f'listener.name.sasl_ssl.plain.sasl.jaas.config={LOGIN_MODULE} user_relay="test-only";',
         ]
         config_file.write_text(
+            ""
             ""
             ""
             ""
