@@ -12,7 +12,7 @@ from cluster import CONTROL, run_reproduction
 WRITE = ("PUT", "/listings/_doc/K1", {"price": 1}, {"Idempotency-Key": "edit-1"})
 
 
-def main():
+def main(restores_source=False):
     with Deployment() as deployment:
         source = deployment.form_cluster(1)[0]
         url, first, second = (
@@ -21,6 +21,10 @@ def main():
             deployment.directory / "second",
         )
         call_checked(url, "PUT", "/listings-1", {"aliases": {"listings": {}}})
+        if restores_source:
+            run_checked("backup", deployment.directory / "initial", "--url", url)
+            call_checked(url, "DELETE", "/listings-1")
+            run_checked("restore", deployment.directory / "initial", "--url", url)
         run_checked("backup", first, "--url", url)
         run_checked("restore", first, "--url", url, "--as", "listings-2")
         call_checked(url, *WRITE)
@@ -43,4 +47,5 @@ def main():
     return None
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)
