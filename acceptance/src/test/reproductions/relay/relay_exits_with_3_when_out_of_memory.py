@@ -47,22 +47,12 @@ def main():
         settings = [
             f"listeners=PLAINTEXT://127.0.0.1:{BASE_PORT + 71},SASL_SSL://{secured_address}",
             "sasl.enabled.mechanisms=PLAIN",
-            ""
-            ""
-            ""
-            ""
-            ""
             "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL",
             f"ssl.keystore.location={key_store}",
             "ssl.keystore.password=test-only",
             f'listener.name.sasl_ssl.plain.sasl.jaas.config={LOGIN_MODULE} user_relay="test-only";',
         ]
         config_file.write_text(
-            ""
-            ""
-            ""
-            ""
-            ""
             f"security.protocol=SASL_SSL\nsasl.mechanism=PLAIN\nssl.truststore.location={key_store}\n"
             f"ssl.truststore.password=test-only\nsasl.jaas.config={LOGIN_MODULE} "
             'username="relay" password="test-only";'
