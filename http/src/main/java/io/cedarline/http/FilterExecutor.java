@@ -12,27 +12,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a client's field patterns to a response, at an unknown cost. A filter that is too slow
- * for an HTTP thread starts again on a virtual thread. Such filters share a few processors in time
- * slices, so none waits for the end of another. Thread-safe.
+ * for an HTTP thread starts again on a virtual thread. A few such filters at a time share the
+ * processors in time slices, and the others wait in order. Thread-safe.
  */
 public final class FilterExecutor {
   private static final Duration HTTP_THREAD_TIMEOUT = Duration.ofMillis(20);
   private static final Duration TIME_SLICE = Duration.ofMillis(5);
+
+  /** A filter in progress holds its compiled patterns and its output outside the request memory. */
+  private static final int MAX_FILTERS_PER_PROCESSOR = 4;
+
   private static final ThreadFactory THREADS = Thread.ofVirtual().name("filter-", 0).factory();
 
   /** Decides whether a filter must stop. */
   @FunctionalInterface
   public interface ErrorFinder {
-    /** {@code elapsed} includes the time slices of other filters. */
+    /** {@code elapsed} counts from the admission, and includes the slices of other filters. */
     @Nullable CedarlineException findError(Duration elapsed);
   }
 
   /** The second call of one filter. */
   private final class SlicedCall {
-    private final long startNanos = System.nanoTime();
     private long sliceStartNanos;
 
     RestResponse callFilter(ErrorFinder errorFinder, Supplier<RestResponse> filter) {
+      admissions.acquireUninterruptibly();
+      long startNanos = System.nanoTime();
       startSlice();
       try {
         return Cancellation.callCancellable(
@@ -43,6 +48,7 @@ public final class FilterExecutor {
             filter);
       } finally {
         processors.release();
+        admissions.release();
       }
     }
 
@@ -62,9 +68,11 @@ public final class FilterExecutor {
     }
   }
 
+  private final Semaphore admissions;
   private final Semaphore processors;
 
   public FilterExecutor(int processorCount) {
+    admissions = new Semaphore(MAX_FILTERS_PER_PROCESSOR * processorCount, true);
     processors = new Semaphore(processorCount, true);
   }
 

@@ -29,31 +29,21 @@ public final class SourceRenderer {
   }
 
   /**
-   * May call {@code renderer} twice. {@code timeout} starts with the second call, because one slow
-   * shard may have used it up.
+   * May call {@code renderer} twice. {@code timeout} starts again here, because one slow shard may
+   * have used it up. It includes the wait for other reads.
    */
   CompletableFuture<RestResponse> renderRead(
       RestRequest request, Duration timeout, Supplier<RestResponse> renderer) {
-    return renderResponse(request, timeout, renderer, readExecutor);
-  }
-
-  private static CompletableFuture<RestResponse> renderResponse(
-      RestRequest request,
-      Duration timeout,
-      Supplier<RestResponse> renderer,
-      FilterExecutor executor) {
-    Duration effectiveTimeout = timeout.compareTo(MIN_TIMEOUT) < 0 ? MIN_TIMEOUT : timeout;
-    return executor.runFilter(
-        elapsed ->
-            request.isClientGone()
-                ? request.findCancellationError()
-                : findTimeoutError(elapsed, effectiveTimeout),
+    long startNanos = System.nanoTime();
+    return readExecutor.runFilter(
+        _ -> findError(request, Duration.ofNanos(System.nanoTime() - startNanos), timeout),
         renderer);
   }
 
   /**
    * Like {@link #renderRead}, but the second call fails only with a 5xx: a 4xx would mean that
    * nothing was written. It is a 504, which clients resend, only if all {@code writes} have a key.
+   * The wait for other writes does not count, so that it fails no write that was saved.
    */
   CompletableFuture<RestResponse> renderWrite(
       RestRequest request,
@@ -63,7 +53,8 @@ public final class SourceRenderer {
     boolean isRetryable =
         request.findHeader(DocumentParameters.IDEMPOTENCY_KEY_HEADER) != null
             || writes.stream().allMatch(write -> write.idempotencyKey() != null);
-    return renderResponse(request, timeout, renderer, writeExecutor)
+    return writeExecutor
+        .runFilter(elapsed -> findError(request, elapsed, timeout), renderer)
         .exceptionally(
             failure -> {
               throw new CedarlineException(
@@ -74,7 +65,12 @@ public final class SourceRenderer {
             });
   }
 
-  private static @Nullable CedarlineException findTimeoutError(Duration elapsed, Duration timeout) {
+  private static @Nullable CedarlineException findError(
+      RestRequest request, Duration elapsed, Duration requestTimeout) {
+    if (request.isClientGone()) {
+      return request.findCancellationError();
+    }
+    Duration timeout = requestTimeout.compareTo(MIN_TIMEOUT) < 0 ? MIN_TIMEOUT : requestTimeout;
     return elapsed.compareTo(timeout) < 0
         ? null
         : new CedarlineException(
