@@ -122,7 +122,31 @@ public final class EventTransfer {
             EXPORT,
             new Request(consumer, range, fromSequence),
             BackupService.TIMEOUT)
-        .thenApply(ShardResult::value);
+        .thenApply(ShardResult::value)
+        .thenCompose(page -> retainOwnPositions(page, consumer));
+  }
+
+  /**
+   * A restored event has the positions of all its recipients. A shard cannot select those of {@code
+   * consumer}, because the binary form of a consumer omits {@code formerFeeds}.
+   */
+  private CompletableFuture<Page> retainOwnPositions(Page page, ConsumerConfig consumer) {
+    if (consumer.formerFeeds().isEmpty()) {
+      return CompletableFuture.completedFuture(page);
+    }
+    List<FeedId> feeds = consumer.listFeeds().stream().map(ConsumerConfig.KeyedFeed::id).toList();
+    return CompletableFuture.supplyAsync(
+        () ->
+            new Page(
+                page.endHash,
+                page.nextSequence,
+                page.skippedTo,
+                page.timeline,
+                BackupEvents.encode(
+                    BackupEvents.decode(page.page).stream()
+                        .map(event -> event.retainPositions(feeds))
+                        .toList())),
+        runtime.getExecutor(WorkerPool.BACKGROUND));
   }
 
   private static ConsumerConfig getConsumer(ClusterState state, UUID indexUuid, UUID consumerUuid) {
@@ -174,7 +198,6 @@ public final class EventTransfer {
                         logged.readStarts()))
             .orElse(null);
     FeedId feed = request.consumer.toFeedId();
-    List<FeedId> ownFeeds = request.consumer.listFeeds().stream().map(each -> each.id()).toList();
     return replica
         .readEvents(filter.getFirstSequence(), MAX_PAGE_EVENT_COUNT, MAX_PAGE_BYTES)
         .thenApply(
@@ -182,7 +205,7 @@ public final class EventTransfer {
               List<Event> events =
                   page.events().stream()
                       .filter(filter::matches)
-                      .map(event -> event.retainPositions(ownFeeds).exportFrom(feed))
+                      .map(event -> event.exportFrom(feed))
                       .toList();
               return new Page(
                   range.end(),

@@ -8,9 +8,11 @@ import io.cedarline.cluster.feed.ConsumerSpec;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.TestDocuments;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.sink.FeedId;
+import io.cedarline.feed.ConsumerConfig;
 import io.cedarline.metadata.group.Resolved;
 import io.cedarline.metadata.index.AliasAction;
 import io.cedarline.metadata.index.CreateIndex;
@@ -23,6 +25,7 @@ import io.cedarline.shard.backup.ExportPage;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Event;
 import io.cedarline.shard.event.EventId;
+import io.cedarline.shard.event.EventSource;
 import io.cedarline.shard.event.EventType;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.IdempotencyKey;
@@ -384,19 +387,18 @@ class RestoreTest {
     assertThat(cluster.await(periods)).isEmpty();
   }
 
-  @Test
-  void repeatedOrLatePageOfEventsIsLoggedOnce() {
-    UUID indexUuid = beginRestore("first");
+  private UUID createConsumer(UUID indexUuid) {
     cluster.await(
         node.getFeed()
             .createConsumer(
                 new ConsumerSpec(
                     "audit", "live", List.of(Origin.CLIENT), ConsumerStart.NOW, false, null),
                 TIMEOUT));
-    UUID consumerUuid = cluster.getState().getConsumers(indexUuid).getFirst().uuid();
-    FeedId source = new FeedId(new UUID(1, 1), new UUID(2, 2));
-    Event event =
-        new Event(
+    return cluster.getState().getConsumers(indexUuid).getFirst().uuid();
+  }
+
+  private static Event createExportedEvent(FeedId source) {
+    return new Event(
             new EventId(new ShardId(source.indexUuid(), HashRange.ALL), 7),
             Origin.CLIENT,
             EventType.DELETE,
@@ -406,8 +408,49 @@ class RestoreTest {
             0,
             null,
             null,
-            null);
-    byte[] page = BackupEvents.encode(List.of(event.exportFrom(source)));
+            null)
+        .exportFrom(source);
+  }
+
+  @Test
+  void everyNodeExportsARestoredEventWithThePositionsOfOnlyItsConsumer() {
+    UUID indexUuid = beginRestore("first");
+    UUID consumerUuid = createConsumer(indexUuid);
+    FeedId source = new FeedId(new UUID(1, 1), new UUID(2, 2));
+    Event event =
+        createExportedEvent(source).exportFrom(new FeedId(new UUID(1, 1), new UUID(3, 3)));
+    BackupService backups = node.getBackups();
+    cluster.await(
+        backups
+            .getEventTransfer()
+            .importPage(indexUuid, consumerUuid, 1, BackupEvents.encode(List.of(event))));
+    var formerFeed =
+        new ConsumerConfig.KeyedFeed(source, new UUID(4, 4), RangePositions.EMPTY, List.of());
+    var request =
+        new RestoreReferences.ConsumerRequest(
+            "audit", "live", ConsumerStart.NOW, null, List.of(formerFeed), false);
+    cluster.await(
+        backups.restoreReferences(new RestoreReferences(indexUuid, Map.of(), List.of(request))));
+    cluster.await(backups.finishRestore(indexUuid));
+    var index = Resolved.of(cluster.getState(), state -> state.indices().get("listings"));
+    HashRange range = new HashRange(event.hash(), event.hash() + 1);
+
+    for (int i = 0; i < 3; i++) {
+      EventTransfer transfer = cluster.getProcess(i).getBackups().getEventTransfer();
+      byte[] page = cluster.await(transfer.exportPage(index, consumerUuid, range, 0)).page();
+
+      assertThat(BackupEvents.decode(page).getFirst().source().positions())
+          .map(EventSource.Position::feed)
+          .containsExactly(source, new FeedId(indexUuid, consumerUuid));
+    }
+  }
+
+  @Test
+  void repeatedOrLatePageOfEventsIsLoggedOnce() {
+    UUID indexUuid = beginRestore("first");
+    UUID consumerUuid = createConsumer(indexUuid);
+    FeedId source = new FeedId(new UUID(1, 1), new UUID(2, 2));
+    byte[] page = BackupEvents.encode(List.of(createExportedEvent(source)));
     EventTransfer transfer = node.getBackups().getEventTransfer();
 
     for (long pageNumber : List.of(1L, 1L, 2L, 1L)) {
