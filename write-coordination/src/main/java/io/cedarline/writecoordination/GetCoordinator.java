@@ -3,6 +3,7 @@ package io.cedarline.writecoordination;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RoutingHash;
+import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.MemoryReservation;
 import io.cedarline.metadata.fence.Fences;
 import io.cedarline.metadata.group.MetadataClient;
@@ -154,14 +155,18 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
     }
     memory.reserve(gets.stream().mapToLong(get -> (long) ITEM_BYTES + get.byteAllowance).sum());
     var batches = new ShardBatches<>(directory, DocumentProtocol.GET, deadline);
-    return CompletableFuture.allOf(
-        batches.groupByShard(gets, false).entrySet().stream()
-            .map(
-                batch ->
-                    batches
-                        .sendBatch(batch.getKey(), batch.getValue(), false)
-                        .thenCompose(_ -> repeatGets(items, batch.getValue(), deadline, memory)))
-            .toArray(CompletableFuture<?>[]::new));
+    Map<ShardId, List<PendingGet>> getsByShard = batches.groupByShard(gets, false);
+    // The gets of a deleted index have failed already, and are in no batch.
+    List<PendingGet> unrouted = gets.stream().filter(PendingGet::isFenced).toList();
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    results.add(repeatFencedGets(items, unrouted, deadline, memory));
+    getsByShard.forEach(
+        (shard, batch) ->
+            results.add(
+                batches
+                    .sendBatch(shard, batch, false)
+                    .thenCompose(_ -> repeatGets(items, batch, deadline, memory))));
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Void> repeatGets(

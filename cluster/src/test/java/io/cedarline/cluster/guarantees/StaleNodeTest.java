@@ -32,6 +32,7 @@ import io.cedarline.shard.ShardReplica;
 import io.cedarline.shard.backup.ExportCursor;
 import io.cedarline.shard.consumer.ConsumerStart;
 import io.cedarline.shard.event.Origin;
+import io.cedarline.writecoordination.GetItem;
 import io.cedarline.writecoordination.GetResult;
 import io.cedarline.writecoordination.RefreshPolicy;
 import io.cedarline.writecoordination.WriteResult;
@@ -154,6 +155,26 @@ class StaleNodeTest {
               .isEqualTo(new GetResult("next", "d0", null, null));
       default -> assertThat(cluster.await(TestSearches.countDocuments(stale, ALIAS))).isZero();
     }
+  }
+
+  @Test
+  void multiGetResolvesAnAliasAgainIfAnotherItemFetchesTheDeletionOfItsIndex() {
+    dropMetadataMessages(false);
+    assertAcknowledged(
+        current
+            .getIndices()
+            .updateAliases(
+                List.of(
+                    new AliasAction(AliasAction.Type.REMOVE_INDEX, INDEX, "", null, false),
+                    new AliasAction(AliasAction.Type.ADD, "next", ALIAS, null, false)),
+                TIMEOUT));
+    cluster.createIndex("unknown", 1);
+    cluster.getNetwork().setDropFilter(_ -> false);
+    List<GetItem> items = List.of(new GetItem(ALIAS, "d0"), new GetItem("unknown", "d0"));
+
+    assertThat(cluster.await(stale.getDocuments().getDocuments(items, TIMEOUT, _ -> {})))
+        .containsExactly(
+            new GetResult("next", "d0", null, null), new GetResult("unknown", "d0", null, null));
   }
 
   @Test
