@@ -18,7 +18,7 @@ Earlier releases never open the new file.
 
 From level 4, `ClockJumpExchange` adds three things:
 
-- A node that starts adopts a jump from any of up to four peers, and expires nothing before it has asked. One witness suffices, because late is safe.
+- A node that starts adopts a jump from any peer ([at first only four](bugs/core-163-unsampled-witness.md)), and expires nothing before it has asked. One witness suffices, because late is safe.
 - A node drops its jump if most of those peers have its time without one. Only peers that have themselves asked count.
 - `confirm_clock` goes to every node, and needs a majority. The others learn it by the second rule.
 

@@ -1,11 +1,12 @@
-# core-162: a by-query task uses a wrong `now` for a minute after the majority's clocks were corrected
+# core-162: a by-query task used a wrong `now` for a minute after the majority's clocks were corrected
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+A model tester found it on real processes. Two of three clocks stepped two days ahead, and one was corrected. 30 s later, a `_delete_by_query` for `expires < now`
+through the node that was still wrong deleted 60 of 60 live documents.
 
-- **Severity:** data loss, but it needs a majority of clocks to have been wrong shortly before.
-- **Promise:** W21, W27; docs/by-query.md, "That is the time on which a majority of the nodes agrees".
-- **Trigger:** two of three clocks step two days ahead. The operator corrects one, so two clocks are right. 30 s later, `_delete_by_query` with `expires < now` goes to the third node.
-- **Cause:** `ClusterClock.readAgreedMillis` returns at once if the time continues `lastAgreedOrigin`, and a confirmed node compares again only after 60 s. `confirmWithAllNodes` would notice, but skips clusters of up to five nodes.
-- **Script:** `clocks/corrected_majority_is_ignored_for_now.py` (2 of 2 runs; the control passes)
-- `VIOLATION: 60 of 60 unexpired documents are deleted, although two of three clocks have been right for 30 s`
-- **0.4.0:** not run. It took `now` from one clock (CHANGELOG), so this is a remainder of that fix.
+- **Cause.** `ClusterClock.readAgreedMillis` trusted the last agreement, and a node whose own clock does not step compares only once a minute.
+- **Fix.** Each task that may use `now` waits for a comparison that began after its request. Concurrent tasks share one. This replaces the separate check of [core-124](core-124-minority-of-clocks-decides-now.md).
+- **The same mistake with an absent node.** If the third node is stopped, the comparison is a tie, and the old agreement would still decide. The two remaining nodes have the same
+  inputs as a right coordinator beside a peer that has just stepped back, so the task gets a 503. Without a dispute, or when all nodes answer and no majority exists, the last agreed time still counts.
+  One wrong clock or one absent node therefore refuses no task.
+- **Tests.** `ByQueryTimeTest.correctedMajorityDecidesNowAtOnce` and `disputeThatAStoppedNodeCouldDecideRefusesNow` fail without the fix. The script is `clocks/corrected_majority_is_ignored_for_now.py`.
+- **Cost.** One request to each node for such a task. One wrong clock beside one stopped node of three now gives a 503 on the right node too.

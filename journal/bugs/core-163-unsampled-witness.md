@@ -1,11 +1,24 @@
-# core-163: three wrong clocks of seven expire live documents, although running nodes saw the jump
+# core-163: three wrong clocks of seven expired live documents
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+A model tester found it on real processes. The first five nodes by name restarted, three of them two days ahead. 34 of 100 live documents were deleted, and health was green.
 
-- **Severity:** silent data loss; default feeds show nothing, and health is green. It needs over five nodes, and wrong clocks at a restart.
-- **Promise:** H8, B1. The limit J1 needs "a majority of clocks" whose nodes "reach no node that saw it". Here four of seven clocks are right, and two nodes run and are reachable throughout. docs/housekeeping.md does say "asks up to four other nodes", but not that these are the same for all.
-- **Trigger:** the first five nodes by name restart together, as after a rack's power loss. Three of them have clocks two days ahead. By the code, the size of the cluster does not matter, so the same holds for 3 of 48.
-- **Cause:** `ClusterClock.selectPeers` takes the first four live names on every node, so those five ask only each other, and find no witness (`ClockJumpExchange.adoptJumps`). The running nodes sample the same nodes, are overruled, and accept their own jump because most of the sample has that time. By-query tasks got `confirmWithAllNodes` for this; expiry did not.
-- **Script:** `clocks/unsampled_witness_does_not_delay_expiry.py` (the control restarts the last five nodes, and passes)
-- `VIOLATION: 34 of 100 unexpired documents are deleted; health is green: []`
-- **0.4.0:** not run. It had no protection against a common jump (suspects-4), so this is a remainder of that fix.
+The cause: every node compared clocks and exchanged jumps with the first four live names. Those five nodes asked only each other, and the others followed them.
+
+| Option | Verdict |
+|---|---|
+| Random samples | On paper: three wrong clocks of seven still win some samples, and one suffices to delete. |
+| Ask all nodes only for jumps | On paper: after a stop of all nodes there is no witness, and the same three clocks decide. That case deleted documents in the simulator. |
+| Ask all nodes in both protocols (chosen) | It removes the sample, and the extra check of [core-124](core-124-minority-of-clocks-decides-now.md). |
+
+That entry had two objections to asking all nodes:
+
+- Stopped nodes would count against the majority. Now at most four peers count without an answer, as in the sample, so nothing changes up to five nodes.
+  A majority of only the answering nodes is compared again at once, because a starting node can change it.
+- A dispute would cost a request between each pair of nodes every 500 ms. Now the interval is 500 ms for every four peers, and at most 5 s. Up to 41 nodes, that is the former request rate.
+
+`LargeClusterClockTest.restartWithFastClocksExpiresNothingEarly` loses 9, 16 and 32 of 48 documents without the fix. The other tests of that class check that a restart needs no confirmation beside an absent node or a slow clock.
+The script is `clocks/unsampled_witness_does_not_delay_expiry.py`. No message or file changes.
+
+The cost: an idle node sends one request a minute to every node instead of four. In a large cluster with a stopped node, expiry can begin up to 5 s later after a start.
+
+A wrong guess: the first test expected every document to expire beside one slow clock. A leader never expires beyond its own wall clock, with or without this change.

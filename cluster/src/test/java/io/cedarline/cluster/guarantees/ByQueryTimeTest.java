@@ -18,6 +18,8 @@ import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Neither a wrong clock nor the passing of time changes what a by-query task does. */
 class ByQueryTimeTest {
@@ -99,27 +101,75 @@ class ByQueryTimeTest {
   }
 
   @Test
-  void sampledMinorityOfClocksDecidesNoQueryWithNow() {
+  void minorityOfSevenClocksDoesNotDecideNow() {
     ByQueryFixture fixture = createFixture(7, "24h");
     fixture.key = null;
     String expired = "{'range':{'ends_at':{'lt':'now'}}}";
-    List<NodeId> sampledIds =
-        List.copyOf(fixture.cluster.getState().nodes().keySet()).subList(0, 3);
+    List<NodeId> fastIds = List.copyOf(fixture.cluster.getState().nodes().keySet()).subList(0, 3);
     List<SimulatedNode> fastNodes =
-        fixture.cluster.getNodes().stream()
-            .filter(node -> sampledIds.contains(node.getId()))
-            .toList();
+        fixture.cluster.getNodes().stream().filter(node -> fastIds.contains(node.getId())).toList();
     fastNodes.forEach(node -> node.getRuntime().shiftWallClock(Duration.ofDays(2)));
     fixture.cluster.runFor(Duration.ofMinutes(2));
 
-    assertThatThrownBy(() -> fixture.submitTask(expired))
-        .hasMessageContaining("no majority of the nodes agrees on the time");
+    assertThat(fixture.finishTask(fixture.startTask(expired)).changedCount()).isEqualTo(6);
 
     fastNodes.forEach(node -> node.getRuntime().shiftWallClock(Duration.ofDays(-2)));
+    long nowMillis = fixture.getProcess().getClusterClock().getEpochMillis();
+    fixture.saveDocuments(6, _ -> "{'ends_at':%d}".formatted(nowMillis - 1));
     fixture.cluster.runFor(Duration.ofMinutes(2));
     fixture.cluster.getNode(6).kill();
     fixture.cluster.runFor(Duration.ofSeconds(15));
     assertThat(fixture.finishTask(fixture.startTask(expired)).changedCount()).isEqualTo(6);
+  }
+
+  /** Steps the clocks of the coordinator and of node 1 ahead, and corrects that of node 1. */
+  private static ByQueryFixture createFixtureWithCorrectedMajority() {
+    ByQueryFixture fixture = createFixture(3, "24h");
+    fixture.key = null;
+    assertThat(fixture.getProcess()).isSameAs(fixture.cluster.getProcess(0));
+    fixture.cluster.getNode(0).getRuntime().shiftWallClock(Duration.ofDays(2));
+    fixture.cluster.getNode(1).getRuntime().shiftWallClock(Duration.ofDays(2));
+    fixture.cluster.runFor(Duration.ofSeconds(5));
+    fixture.cluster.getNode(1).getRuntime().shiftWallClock(Duration.ofDays(-2));
+    return fixture;
+  }
+
+  @Test
+  void correctedMajorityDecidesNowAtOnce() {
+    ByQueryFixture fixture = createFixtureWithCorrectedMajority();
+
+    String taskId = fixture.startTask("{'range':{'ends_at':{'lt':'now'}}}");
+
+    assertThat(fixture.finishTask(taskId).changedCount()).isEqualTo(6);
+  }
+
+  @Test
+  void disputeThatAStoppedNodeCouldDecideRefusesNow() {
+    ByQueryFixture fixture = createFixtureWithCorrectedMajority();
+    fixture.cluster.getNode(2).kill();
+    fixture.cluster.runFor(Duration.ofSeconds(15));
+
+    assertThatThrownBy(() -> fixture.submitTask("{'range':{'ends_at':{'lt':'now'}}}"))
+        .hasMessageContaining("no majority of the nodes agrees on the time");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true", "7, false", "7, true"})
+  void oneFastOrStoppedPeerDoesNotRefuseNow(int nodeCount, boolean isStopped) {
+    ByQueryFixture fixture = createFixture(nodeCount, "24h");
+    fixture.key = null;
+    fixture.cluster.runFor(Duration.ofSeconds(5));
+    SimulatedNode peer = fixture.cluster.getNode(nodeCount - 1);
+    if (isStopped) {
+      peer.kill();
+    } else {
+      peer.getRuntime().shiftWallClock(Duration.ofDays(2));
+    }
+    fixture.cluster.runFor(Duration.ofSeconds(15));
+
+    String taskId = fixture.startTask("{'range':{'ends_at':{'lt':'now'}}}");
+
+    assertThat(fixture.finishTask(taskId).changedCount()).isEqualTo(6);
   }
 
   @Test

@@ -44,7 +44,7 @@ public final class ClockJumpExchange {
   private static final Rpc<Empty, Empty> CONFIRM_CLOCK =
       new Rpc<>("shard.confirm_clock", Lane.CONTROL, Empty.CODEC, Empty.CODEC);
 
-  private static final Duration EXCHANGE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
 
   /** How long nodes that start together wait for a further peer, which may know of a jump. */
@@ -106,13 +106,15 @@ public final class ClockJumpExchange {
         isSupported.getAsBoolean()
             && !clock.listNodes().isEmpty()
             && (!isInformedAt(informedAdvanceCount) || confirmedClock.readClock().hasJump());
+    Duration delay =
+        isDue ? ClusterClock.computeRetryInterval(clock.listPeers().size()) : CHECK_INTERVAL;
     CompletableFuture<Void> exchange = isDue ? exchangeReports() : completedFuture(null);
     exchange.whenCompleteAsync(
-        (_, _) -> loop.schedule(EXCHANGE_INTERVAL, () -> exchangePeriodically(loop)), loop);
+        (_, _) -> loop.schedule(delay, () -> exchangePeriodically(loop)), loop);
   }
 
   private CompletableFuture<Void> exchangeReports() {
-    List<NodeId> peers = clock.selectPeers();
+    List<NodeId> peers = clock.listPeers();
     long requestMillis = clock.getMonotonicMillis();
     int advanceCount = confirmedClock.getAcceptedAdvanceCount();
     return collectResults(peers, peer -> requestAnswer(peer, requestMillis))
@@ -124,7 +126,8 @@ public final class ClockJumpExchange {
               ConfirmedClock.Reading reading = confirmedClock.readClock();
               long agreeingCount =
                   answers.stream().filter(answer -> confirms(answer, reading)).count();
-              return reading.hasJump() && agreeingCount > peers.size() / 2
+              int votingPeerCount = ClusterClock.countVotingPeers(peers.size(), answers.size());
+              return reading.hasJump() && agreeingCount > votingPeerCount / 2
                   ? confirmedClock.confirmReading(reading)
                   : completedFuture(null);
             });
@@ -143,7 +146,8 @@ public final class ClockJumpExchange {
   }
 
   private void adoptJumps(List<Answer> answers, int peerCount, int advanceCount) {
-    List<Answer> witnesses = selectWitnesses(answers, peerCount);
+    List<Answer> witnesses =
+        selectWitnesses(answers, ClusterClock.countVotingPeers(peerCount, answers.size()));
     witnesses.stream()
         .filter(answer -> answer.report.isInformed)
         .findFirst()

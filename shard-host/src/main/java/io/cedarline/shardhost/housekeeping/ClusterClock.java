@@ -6,7 +6,6 @@ import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.EventLoop;
-import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.runtime.NodeRuntime;
 import io.cedarline.common.transport.Transport;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The clock for times that are stored, and would outlast a wrong wall clock. It follows the node's
- * wall clock, unless a majority of the sampled nodes agrees on another time. A step of the wall
- * clock counts only once they were asked.
+ * wall clock, unless a majority of the nodes agrees on another time. A step of the wall clock
+ * counts only once they were asked.
  *
  * <p>Clocks are compared by their origin: their epoch milliseconds at this node's monotonic time 0.
  * Thread-safe; {@code this} guards changes.
@@ -36,7 +34,11 @@ public final class ClusterClock implements Clock {
   /** Smaller steps and differences are not corrected. */
   static final long TOLERANCE_MILLIS = 10_000;
 
-  private static final int MAX_SAMPLE_COUNT = 5;
+  /** Up to this many peers count in a vote although they did not answer. */
+  private static final int MIN_VOTING_PEER_COUNT = 4;
+
+  private static final int REQUESTS_PER_CHECK = 4;
+  private static final int MAX_CHECKS_PER_RETRY = 10;
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
   /** A drift moves the monotonic clock too, so only another comparison shows it. */
@@ -64,6 +66,9 @@ public final class ClusterClock implements Clock {
   // The monotonic time and the wall clock's origin at the start of the last comparison.
   private long comparedMillis;
   private long comparedOrigin;
+
+  /** The monotonic time from which a check repeats a comparison that did not confirm the clock. */
+  private long retryMillis = Long.MIN_VALUE;
 
   /** {@code clusterNodes} yields the nodes whose clocks count, the live ones first. */
   public ClusterClock(
@@ -96,67 +101,42 @@ public final class ClusterClock implements Clock {
     return lastAgreedOrigin.stream().anyMatch(agreed -> isWithinTolerance(agreed, origin));
   }
 
-  /** Completes with the time, or fails with a 503 if no majority has agreed on it. */
+  /**
+   * Compares the clocks, and completes with the time. Fails with a 503 if no majority has agreed on
+   * it, or if a peer disputes it and the peers that did not answer could decide.
+   */
   public CompletableFuture<Long> readAgreedMillis() {
-    // A comparison in progress may have begun while the peers were unreachable.
-    return readAgreedMillis(2).thenCompose(this::confirmWithAllNodes);
+    // A comparison in progress may have read a clock before its correction.
+    return awaitComparison()
+        .thenCompose(_ -> joinComparison())
+        .thenApply(
+            isConclusive -> {
+              long epochMillis = getEpochMillis();
+              if (listPeers().isEmpty()
+                  || (isConclusive && isAgreed(epochMillis - getMonotonicMillis()))) {
+                return epochMillis;
+              }
+              throw new CedarlineException(
+                  ErrorType.NO_QUORUM,
+                  "no majority of the nodes agrees on the time, so [now] is unknown; correct the"
+                      + " clocks, start the stopped nodes, or use an absolute date");
+            });
   }
 
-  /** The sample can be a minority of the nodes, so most of all that answer must share the time. */
-  private CompletableFuture<Long> confirmWithAllNodes(long epochMillis) {
-    List<NodeId> nodes = listNodes();
-    if (nodes.size() <= MAX_SAMPLE_COUNT) {
-      return CompletableFuture.completedFuture(epochMillis);
+  /** Starts a comparison unless one is in progress, and returns whether it was conclusive. */
+  private CompletableFuture<Boolean> joinComparison() {
+    Comparison started;
+    Comparison current;
+    synchronized (this) {
+      started = prepareComparison(true);
+      current = comparison;
     }
-    long origin = epochMillis - getMonotonicMillis();
-    CompletableFuture<Long> result = new CompletableFuture<>();
-    AtomicInteger agreementCount = new AtomicInteger();
-    AtomicInteger answerCount = new AtomicInteger();
-    List<CompletableFuture<Void>> readings = new ArrayList<>();
-    for (NodeId node : nodes) {
-      readings.add(
-          transport
-              .request(node, MajorityClock.READ_CLOCK, Empty.INSTANCE, MajorityClock.TIMEOUT)
-              .thenAccept(
-                  nodeMillis -> {
-                    answerCount.incrementAndGet();
-                    if (isWithinTolerance(origin, nodeMillis - getMonotonicMillis())
-                        && agreementCount.incrementAndGet() > nodes.size() / 2) {
-                      result.complete(epochMillis);
-                    }
-                  })
-              .exceptionally(_ -> null));
+    if (started != null) {
+      started.sendRequests();
     }
-    CompletableFuture<Void> _ =
-        Futures.collectAll(readings)
-            .thenRun(
-                () -> {
-                  if (agreementCount.get() > answerCount.get() / 2) {
-                    result.complete(epochMillis);
-                  } else {
-                    result.completeExceptionally(createDisagreementError());
-                  }
-                });
-    return result;
-  }
-
-  private static CedarlineException createDisagreementError() {
-    return new CedarlineException(
-        ErrorType.NO_QUORUM,
-        "no majority of the nodes agrees on the time, so [now] is unknown; correct the"
-            + " clocks, start the stopped nodes, or use an absolute date");
-  }
-
-  private CompletableFuture<Long> readAgreedMillis(int maxComparisonCount) {
-    long epochMillis = getEpochMillis();
-    if (selectPeers().isEmpty() || isAgreed(epochMillis - getMonotonicMillis())) {
-      return CompletableFuture.completedFuture(epochMillis);
-    }
-    if (maxComparisonCount == 0) {
-      return CompletableFuture.failedFuture(createDisagreementError());
-    }
-    checkWallClock();
-    return awaitComparison().thenCompose(_ -> readAgreedMillis(maxComparisonCount - 1));
+    return current == null
+        ? CompletableFuture.completedFuture(true)
+        : current.completion.thenApply(_ -> current.isConclusive);
   }
 
   private synchronized CompletableFuture<Void> awaitComparison() {
@@ -215,14 +195,14 @@ public final class ClusterClock implements Clock {
   }
 
   private void checkWallClock() {
-    Comparison started = prepareComparison();
+    Comparison started = prepareComparison(false);
     if (started != null) {
       started.sendRequests();
     }
   }
 
   /** Records the wall clock, and returns a new comparison if one is due. */
-  private synchronized @Nullable Comparison prepareComparison() {
+  private synchronized @Nullable Comparison prepareComparison(boolean isForced) {
     Origins former = origins;
     long wallOrigin = readWallOrigin();
     boolean hasStepped = !isWithinTolerance(wallOrigin, former.wallOrigin);
@@ -233,13 +213,16 @@ public final class ClusterClock implements Clock {
     if (hasStepped) {
       hasEverStepped = true;
     }
-    if (!hasStepped && (isConfirmed || comparison != null)) {
+    boolean isDue = isForced || (!isConfirmed && getMonotonicMillis() >= retryMillis);
+    if (!hasStepped && (!isDue || comparison != null)) {
       origins = new Origins(wallOrigin, former.correctedOrigin);
       return null;
     }
     comparedMillis = getMonotonicMillis();
     comparedOrigin = wallOrigin;
-    List<NodeId> peers = selectPeers();
+    List<NodeId> peers = listPeers();
+    retryMillis =
+        comparedMillis + computeRetryInterval(peers.size()).minus(CHECK_INTERVAL).toMillis();
     comparison = peers.isEmpty() ? null : new Comparison(peers);
     if (comparison != null && hasStepped) {
       stepComparison = comparison.completion;
@@ -250,11 +233,19 @@ public final class ClusterClock implements Clock {
     return comparison;
   }
 
-  List<NodeId> selectPeers() {
-    return listNodes().stream()
-        .filter(node -> !node.equals(transport.getLocalNode()))
-        .limit(MAX_SAMPLE_COUNT - 1)
-        .toList();
+  List<NodeId> listPeers() {
+    return listNodes().stream().filter(node -> !node.equals(transport.getLocalNode())).toList();
+  }
+
+  /** Returns the delay between requests to all peers, which limits the rate in a large cluster. */
+  static Duration computeRetryInterval(int peerCount) {
+    return CHECK_INTERVAL.multipliedBy(
+        Math.clamp(Math.ceilDiv(peerCount, REQUESTS_PER_CHECK), 1, MAX_CHECKS_PER_RETRY));
+  }
+
+  /** Returns the peers that count in a vote, so that stopped nodes do not block a large cluster. */
+  static int countVotingPeers(int peerCount, int answerCount) {
+    return Math.max(answerCount, Math.min(peerCount, MIN_VOTING_PEER_COUNT));
   }
 
   /** One reading of the peers' clocks. A later step of the wall clock supersedes it. */
@@ -264,6 +255,9 @@ public final class ClusterClock implements Clock {
     private final List<Long> peerOrigins = new ArrayList<>();
     private final List<NodeId> peers;
     private int answerCount;
+
+    /** False if it was superseded, or left a dispute that the missing answers could decide. */
+    private volatile boolean isConclusive;
 
     Comparison(List<NodeId> peers) {
       this.peers = peers;
@@ -296,12 +290,24 @@ public final class ClusterClock implements Clock {
           peerOrigins.add(epochMillis - nowMillis);
         }
         boolean isLast = ++answerCount == peers.size();
-        Long agreedOrigin = streamOrigins().filter(this::hasMajority).findFirst().orElse(null);
+        int votingPeerCount =
+            isLast ? countVotingPeers(peers.size(), peerOrigins.size()) : peers.size();
+        Long agreedOrigin =
+            streamOrigins()
+                .filter(origin -> hasMajority(origin, votingPeerCount))
+                .findFirst()
+                .orElse(null);
         if (agreedOrigin == null && !isLast) {
           return false;
         }
-        isConfirmed = hasMajority(origins.wallOrigin);
+        // A majority of only those that answered can change as soon as another node starts.
+        isConfirmed = hasMajority(origins.wallOrigin, peers.size());
         selectOrigin(agreedOrigin == null ? breakTie() : agreedOrigin);
+        isConclusive =
+            agreedOrigin != null
+                || peerOrigins.size() == peers.size()
+                || peerOrigins.stream()
+                    .allMatch(other -> isWithinTolerance(origins.getEffectiveOrigin(), other));
         if (agreedOrigin != null) {
           lastAgreedOrigin = OptionalLong.of(origins.getEffectiveOrigin());
         }
@@ -318,9 +324,11 @@ public final class ClusterClock implements Clock {
       return Stream.concat(Stream.of(origins.wallOrigin), peerOrigins.stream());
     }
 
-    private boolean hasMajority(long origin) {
-      return streamOrigins().filter(other -> isWithinTolerance(origin, other)).count()
-          > (peers.size() + 1) / 2;
+    private boolean hasMajority(long origin, int votingPeerCount) {
+      int requiredCount = (votingPeerCount + 1) / 2 + 1;
+      return peerOrigins.size() + 1 >= requiredCount
+          && streamOrigins().filter(other -> isWithinTolerance(origin, other)).count()
+              >= requiredCount;
     }
 
     /**
