@@ -1,11 +1,20 @@
-# core-164: a bootstrap that gets 503 still forms a second cluster
+# core-164: a bootstrap that got 503 still formed a second cluster
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+A model tester found it on real processes. Three nodes got a bootstrap at once, and the `seeds` of one named only itself. Two clusters formed, and both acknowledged the creation of one document.
 
-- **Severity:** low. Two clusters acknowledge writes under one set of addresses, but the manual says to bootstrap once.
-- **Promise:** R9, "Bootstrap is idempotent"; docs/cluster.md, "All seeds join the new cluster", and a node that finds another cluster gets 409.
-- **Trigger:** a start script sends the bootstrap on every node at once, and repeats it until 200. `n0` has the default `seeds` (itself), and the others name all three.
-- **Cause:** `ClusterFormation.formCluster` stores the initial state before `announceCluster` has reached every seed, and nothing undoes it. Two of its three voters elect a leader. The repetition then returns 200 because `version() > 0`, although seed `n0` is in another cluster.
-- **Script:** `metadata/refused_bootstrap_forms_second_cluster.py`
-- `VIOLATION: bootstraps get [200, 503, 503] and then [200, 200, 200]; 2 clusters exist; creations of one id get [201, 201, 409]`
-- **0.4.0:** not run; these methods are unchanged since (lead U19).
+The cause: a bootstrap checked that all seeds were empty, stored the first state, and only then told them. A seed could form its own cluster in between.
+
+| Option, on paper | Verdict |
+|---|---|
+| Tell the seeds one by one, and store last | Two of three voters have formed a cluster when the third refuses. |
+| Require equal `seeds` | Refuses configurations that work. |
+| Reserve every seed first (chosen) | One bootstrap fails before it stores anything. Reserving in the order of names prevents a deadlock. |
+
+The reservation is the new request `metadata.reserve_for_bootstrap`. No cluster has a feature level yet, so it goes to each seed whose release supports level 4.
+
+`FormationTest.concurrentBootstrapsWithDifferentSeedsFormOneCluster` fails without the fix. The script is `metadata/refused_bootstrap_forms_second_cluster.py`.
+
+The cost is one round trip for each seed. After a bootstrap that failed while reserving, one with other voters gets a 503 for up to 30 s.
+
+What remains: a reservation is in memory and expires. A seed that restarts, or is cut off for 30 s, between its reservation and the announcement can still be bootstrapped with other seeds.
+`seedThatMissesTheAnnouncementFormsNoSecondCluster` shows that. A durable reservation without expiry would leave a seed unusable after its bootstrapping node was lost.

@@ -164,7 +164,7 @@ public final class ClusterNode {
     metadata.registerCommand(RecordLoads.class);
     metadata.registerCommand(AdvanceLoad.class);
     metadata.registerCommand(DeleteLoadRecord.class);
-    formation = new ClusterFormation(transport, localState, config.seeds(), info);
+    formation = new ClusterFormation(clock, transport, localState, config.seeds(), info);
     membershipCheck =
         new RouteMembershipCheck(
             info.id(),

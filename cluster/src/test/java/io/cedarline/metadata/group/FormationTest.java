@@ -14,15 +14,20 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.NodeMetadata;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FormationTest {
   private static SimulatedCluster startUnformed(int nodeCount) {
@@ -90,6 +95,91 @@ class FormationTest {
 
     assertThat(results.stream().map(cluster::await).distinct()).hasSize(1);
     cluster.awaitAllNodes();
+  }
+
+  /** Starts three nodes. Node {@code soleIndex} has only itself as a seed, and the others all. */
+  private static List<SimulatedNode> startWithDifferentSeeds(
+      SimulatedCluster cluster, int soleIndex) {
+    List<SimulatedNode> nodes = new ArrayList<>();
+    for (NodeId id : cluster.getSeeds().keySet()) {
+      SortedMap<NodeId, String> seeds = cluster.getSeeds();
+      if (nodes.size() == soleIndex) {
+        seeds.keySet().retainAll(List.of(id));
+      }
+      nodes.add(cluster.createNode(id.name(), id.name(), null, seeds));
+    }
+    nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+    return nodes;
+  }
+
+  private static void assertOneCluster(List<SimulatedNode> nodes) {
+    assertThat(
+            nodes.stream()
+                .map(node -> node.getProcess().getMetadata().getState())
+                .filter(ClusterState::isFormed)
+                .map(ClusterState::clusterUuid)
+                .distinct())
+        .as("cluster UUIDs")
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void concurrentBootstrapsWithDifferentSeedsFormOneCluster(int soleIndex) {
+    for (int delayMicros = 0; delayMicros <= 6000; delayMicros += 500) {
+      SimulatedCluster cluster = new SimulatedCluster(1, SimulatedCluster.Options.createDefault(3));
+      List<SimulatedNode> nodes = startWithDifferentSeeds(cluster, soleIndex);
+
+      CompletableFuture<UUID> _ = nodes.get(1).getProcess().bootstrap(List.of());
+      cluster.runFor(Duration.of(delayMicros, ChronoUnit.MICROS));
+      CompletableFuture<UUID> _ = nodes.get(soleIndex).getProcess().bootstrap(List.of());
+      cluster.runFor(Duration.ofSeconds(3));
+
+      assertOneCluster(nodes);
+    }
+  }
+
+  @Test
+  void reservationOfAFailedBootstrapExpires() {
+    SimulatedCluster cluster = startUnformed(3);
+    SimulatedNode lastNode = cluster.getNode(2);
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet ->
+                packet.rpcName().equals("metadata.reserve_for_bootstrap")
+                    && packet.target().equals(lastNode.getId()));
+    assertThatThrownBy(() -> cluster.await(cluster.getProcess(0).bootstrap(List.of())))
+        .hasMessageContaining("seed [n2]");
+    cluster.getNetwork().heal();
+    List<NodeId> otherVoters = List.of(lastNode.getId());
+
+    assertThatThrownBy(() -> cluster.await(cluster.getProcess(0).bootstrap(otherVoters)))
+        .hasMessageContaining("a bootstrap with other voters");
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster.await(cluster.getProcess(0).bootstrap(otherVoters));
+    cluster.awaitAllNodes();
+  }
+
+  @Test
+  @KnownIssue(id = "core-164", message = "cluster UUIDs")
+  void seedThatMissesTheAnnouncementFormsNoSecondCluster() {
+    SimulatedCluster cluster = new SimulatedCluster(1, SimulatedCluster.Options.createDefault(3));
+    List<SimulatedNode> nodes = startWithDifferentSeeds(cluster, 0);
+    SimulatedNode soleNode = nodes.getFirst();
+    MetadataClient metadata = nodes.get(1).getProcess().getMetadata();
+    CompletableFuture<UUID> _ = nodes.get(1).getProcess().bootstrap(List.of());
+    cluster.getScheduler().runUntil(() -> metadata.getState().isFormed());
+    soleNode.kill();
+    cluster.runFor(Duration.ofSeconds(5));
+    soleNode.start();
+    cluster.getScheduler().runUntil(soleNode::isStarted);
+
+    CompletableFuture<UUID> _ = soleNode.getProcess().bootstrap(List.of());
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertOneCluster(nodes);
   }
 
   @Test

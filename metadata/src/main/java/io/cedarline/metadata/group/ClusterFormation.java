@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.Clock;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
 import io.cedarline.common.transport.Transport;
 import io.cedarline.metadata.group.MetadataProtocol.Discovery;
 import io.cedarline.metadata.group.MetadataProtocol.StateVersion;
 import io.cedarline.metadata.group.MetadataProtocol.Update;
+import io.cedarline.metadata.routing.Deadline;
 import io.cedarline.metadata.routing.Failures;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.InitialMember;
@@ -47,6 +51,7 @@ public final class ClusterFormation {
   private static final List<Integer> VOTER_COUNTS = List.of(5, 3, 1);
   private static final ErrorType HAS_DATA = new ErrorType(409, "illegal_state_exception");
 
+  private final Clock clock;
   private final Transport transport;
   private final LocalState localState;
   private final NodeInfo localNode;
@@ -54,16 +59,23 @@ public final class ClusterFormation {
   private final Map<NodeId, String> storedAddresses = new ConcurrentHashMap<>();
   private final Set<NodeId> askedNodes = ConcurrentHashMap.newKeySet();
   private final JoinPolicy joinPolicy;
+  private final BootstrapReservation reservation;
   private final EncodedDelta.StateCache stateCache = new EncodedDelta.StateCache();
   private final AtomicInteger discoveryCount = new AtomicInteger();
 
   public ClusterFormation(
-      Transport transport, LocalState localState, Map<NodeId, String> seeds, NodeInfo localNode) {
+      Clock clock,
+      Transport transport,
+      LocalState localState,
+      Map<NodeId, String> seeds,
+      NodeInfo localNode) {
+    this.clock = clock;
     this.localNode = localNode;
     this.transport = transport;
     this.localState = localState;
     this.seeds = seeds;
     joinPolicy = new JoinPolicy(localNode.incarnation().diskId());
+    reservation = new BootstrapReservation(clock);
     seeds.forEach(transport::setAddress);
   }
 
@@ -91,6 +103,13 @@ public final class ClusterFormation {
     transport.register(
         MetadataProtocol.PUBLISH,
         (_, update) -> acceptPublication(update).thenApply(StateVersion::of));
+    transport.register(
+        MetadataProtocol.RESERVE,
+        (_, initial) -> {
+          LocalState.checkSameCluster(localState.get(), initial.clusterUuid());
+          reservation.reserveNode(initial.clusterUuid());
+          return completedFuture(Empty.INSTANCE);
+        });
   }
 
   private CompletableFuture<ClusterState> acceptPublication(Update update) {
@@ -343,7 +362,41 @@ public final class ClusterFormation {
             .setFeatureLevel(featureLevel)
             .putRoute(ShardRoute.createInitial(ShardId.METADATA, members))
             .build(clusterUuid, 0);
-    LOG.info("bootstrapping cluster [{}] with metadata voters {}", clusterUuid, voters);
-    return localState.accept(List.of(StateDelta.of(initialState)));
+    return reserveNodes(answers, StateVersion.of(initialState))
+        .thenCompose(
+            _ -> {
+              LOG.info("bootstrapping cluster [{}] with metadata voters {}", clusterUuid, voters);
+              return localState.accept(List.of(StateDelta.of(initialState)));
+            });
+  }
+
+  /**
+   * Nothing undoes a stored state, so every node must first be reserved for it. {@code answers} are
+   * in the order of the names, so that two bootstraps cannot block each other.
+   */
+  private CompletableFuture<?> reserveNodes(List<Discovery> answers, StateVersion initial) {
+    Deadline deadline = Deadline.after(clock, BootstrapReservation.DURATION.dividedBy(2));
+    CompletableFuture<Empty> result = completedFuture(Empty.INSTANCE);
+    for (Discovery answer : answers) {
+      NodeId node = answer.node().id();
+      if (answer.node().release().levels().newest() >= FeatureLevel.FOURTH) {
+        result =
+            result.thenCompose(
+                _ ->
+                    requireAnswer(
+                        node,
+                        transport.request(
+                            node, MetadataProtocol.RESERVE, initial, DISCOVERY_TIMEOUT)));
+      }
+    }
+    return result.thenRun(
+        () -> {
+          if (deadline.hasPassed()) {
+            throw new CedarlineException(
+                MetadataClient.NO_LEADER,
+                "cannot bootstrap, because the reservation of the seeds timed out; repeat the"
+                    + " request");
+          }
+        });
   }
 }

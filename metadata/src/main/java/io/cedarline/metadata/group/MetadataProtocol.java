@@ -1,6 +1,7 @@
 package io.cedarline.metadata.group;
 
 import io.cedarline.common.codec.Codec;
+import io.cedarline.common.codec.Empty;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.text.Utf8;
@@ -95,6 +96,10 @@ final class MetadataProtocol {
 
   static final Rpc<StateVersion, Discovery> DISCOVER =
       new Rpc<>("metadata.discover", Lane.CONTROL, VERSION_CODEC, Codec.ofJson(Discovery.class));
+
+  /** Names the first state of a new cluster. Only nodes that support feature level 4 handle it. */
+  static final Rpc<StateVersion, Empty> RESERVE =
+      new Rpc<>("metadata.reserve_for_bootstrap", Lane.CONTROL, VERSION_CODEC, Empty.CODEC);
 
   private MetadataProtocol() {}
 }
