@@ -37,6 +37,26 @@ The action `voter-partition` leaves a leader with only its search replicas, whic
 
 **Wrong guess.** The first row seemed to show that the new check was dead. But search replicas get only committed entries, so counting them cannot commit one.
 
+## Paths that no seed reached
+
+**Problem.** Every seed formed at the newest level, with one timeout and few searches, and nothing reported which paths the seeds missed.
+
+**Change.** Fifty further seeds vary those, and the run fails if a listed path is never reached. The other seeds keep their draws, so their schedules are unchanged.
+
+| Path | Seeds of 100 that reached it |
+|---|---|
+| Mixed releases; the level raised under load | 46; 44 |
+| A maintained hit; a patch; an invalidation; a reset | 57; 56; 38; 16 |
+| A hedged search; a failed sink; a write with a 429 | 53; 59; 14 |
+| A forwarded search | 0, which failed the run as intended. It needs 12 nodes with three replicas, so it is a known gap and not in the list. |
+
+| Failed attempt | Why |
+|---|---|
+| Forming at level 2 | The index was never created; its settings belong to level 3. |
+| A budget of 4 KiB for writes | The same option sizes the budget of gets and the result cache. A bulk never fitted, the final get was refused, and no result was cached. |
+
+No invariant failed in the 100 seeds of the final set-up. The admission window and the compression of cluster states still have constant thresholds that no seed reaches.
+
 ## Promises that `verify` did not exercise
 
 A run with 0 checks of `MAJORITY` printed `PASSED`. Its last line now names each such promise. The exit code stays 0, because a run with `--url`

@@ -28,6 +28,7 @@ import io.cedarline.simulation.workload.ConsumerChanges;
 import io.cedarline.simulation.workload.NameChanges;
 import io.cedarline.simulation.workload.Operator;
 import io.cedarline.simulation.workload.RepeatedSearches;
+import io.cedarline.simulation.workload.RollingUpgrade;
 import io.cedarline.simulation.workload.SearchReplicaChanges;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One run: form a cluster, apply load and faults, let it heal, and check the history. */
 final class ClusterSimulation {
@@ -52,6 +54,8 @@ final class ClusterSimulation {
   /** Longer than any periodic job waits before it logs an event. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
 
+  private final long seed;
+  private final @Nullable PathCoverage coverage;
   private final Set<String> excludedActions;
   private final Environment environment;
   private final SimulatedScheduler scheduler;
@@ -83,10 +87,23 @@ final class ClusterSimulation {
   }
 
   ClusterSimulation(long seed, Set<String> excludedActions, boolean usesSearchReplicas) {
+    this(seed, excludedActions, usesSearchReplicas, null);
+  }
+
+  /**
+   * With {@code coverage}, the seed also varies thresholds, and records the paths that it reaches.
+   */
+  ClusterSimulation(
+      long seed,
+      Set<String> excludedActions,
+      boolean usesSearchReplicas,
+      @Nullable PathCoverage coverage) {
+    this.seed = seed;
+    this.coverage = coverage;
     this.usesSearchReplicas = usesSearchReplicas;
 
     this.excludedActions = excludedActions;
-    environment = new Environment(seed);
+    environment = new Environment(seed, coverage != null);
     scheduler = environment.getScheduler();
     random = environment.getRandom();
     inspector = new ClusterInspector(environment);
@@ -120,6 +137,9 @@ final class ClusterSimulation {
     }
     startLoad();
     startFaults();
+    if (coverage != null) {
+      startVariedActions(coverage);
+    }
     scheduler.runFor(Duration.ofSeconds(environment.pick(10, 20, 30)));
     schedule.stop();
     heal();
@@ -256,6 +276,39 @@ final class ClusterSimulation {
             processes::pause,
             processes::slowDownPool,
             network::isolate));
+  }
+
+  private void startVariedActions(PathCoverage paths) {
+    RollingUpgrade upgrade = new RollingUpgrade(environment, processes::shutDown);
+    boolean formedAtEarlierLevel = !upgrade.isLevelRaised();
+    schedule.repeatSometimes("upgrade", 1, 2000, upgrade::advanceUpgrade);
+    schedule.repeatSometimes("search-burst", 3, 10_000, this::sendSearchBurst);
+    schedule.repeatSometimes(
+        "slow-transfer",
+        3,
+        8000,
+        new NetworkFaults(environment, faultTimer, history)::startSlowTransfer);
+    schedule.repeat(
+        200,
+        () -> {
+          environment.getReadyMachines().forEach(machine -> paths.recordCounters(seed, machine));
+          if (upgrade.hasMixedReleases()) {
+            paths.recordPath(seed, PathCoverage.Path.MIXED_RELEASES);
+          }
+          if (formedAtEarlierLevel && upgrade.isLevelRaised()) {
+            paths.recordPath(seed, PathCoverage.Path.LEVEL_RAISED_UNDER_LOAD);
+          }
+          if (clients.wasThrottled()) {
+            paths.recordPath(seed, PathCoverage.Path.WRITE_REFUSED_FOR_OVERLOAD);
+          }
+        });
+  }
+
+  /** Exceeds the rate of 100 searches a second from which a coordinator counts as busy. */
+  private void sendSearchBurst() {
+    for (int millis = 0; millis < 1500; millis += 5) {
+      scheduler.schedule(Duration.ofMillis(millis), repeatedSearches::sendSearches);
+    }
   }
 
   private void heal() {

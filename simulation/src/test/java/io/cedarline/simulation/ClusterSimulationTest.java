@@ -8,6 +8,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ClusterSimulationTest {
+  private static final int VARIED_SEED_COUNT = 50;
   private static final Set<String> EXCLUDED_ACTIONS =
       Set.of(System.getProperty("without", "").split(","));
 
@@ -26,6 +27,21 @@ class ClusterSimulationTest {
   void invariantsHoldWithSearchReplicas() {
     SeedRange.fromProperty("1..100")
         .runAll(seed -> new ClusterSimulation(seed, EXCLUDED_ACTIONS, true).run());
+  }
+
+  @Test
+  void invariantsHoldUnderVariedThresholds() {
+    SeedRange seeds = SeedRange.fromProperty("1.." + VARIED_SEED_COUNT);
+    PathCoverage coverage = new PathCoverage();
+
+    seeds.runAll(seed -> new ClusterSimulation(seed, EXCLUDED_ACTIONS, false, coverage).run());
+
+    // A replay of a few seeds, or one without some actions, need not reach every path.
+    if (seeds.size() >= VARIED_SEED_COUNT && System.getProperty("without") == null) {
+      assertThat(coverage.listUnreachedPaths())
+          .as("unreached paths, beside %s", coverage)
+          .isEmpty();
+    }
   }
 
   @Test

@@ -4,7 +4,9 @@ import io.cedarline.cluster.ClusterNode;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.Futures;
+import io.cedarline.common.runtime.LevelRange;
 import io.cedarline.common.simulation.InvariantViolation;
 import io.cedarline.common.simulation.SimulatedNetwork;
 import io.cedarline.common.simulation.SimulatedRuntime;
@@ -40,13 +42,21 @@ public final class Environment {
   private final SimulatedCluster cluster;
   private final SimulatedScheduler scheduler;
   private final RandomGenerator random;
+  private final Duration writeTimeout;
   private final List<Machine> machines = new ArrayList<>();
   private Consumer<Machine> transitionListener = _ -> {};
   private double clientFaultProbability;
   private long delayedRequestsEndNanos;
 
-  /** Chooses the size and the settings of the cluster, and starts its nodes. */
   public Environment(long seed) {
+    this(seed, false);
+  }
+
+  /**
+   * Chooses the size and the settings of the cluster, and starts its nodes. With {@code
+   * variesThresholds}, the seed also chooses the feature level and the timeout of writes.
+   */
+  public Environment(long seed, boolean variesThresholds) {
     random = new SplittableRandom(~seed);
     RaftConfig raft = new RaftConfig(6, 10, pick(256, 4096, 1 << 20), pick(2048, 8 << 20));
     int machineCount = pick(3, 3, 4, 4, 5);
@@ -65,6 +75,7 @@ public final class Environment {
                     minPrefetchDocumentCount),
                 Duration.ofSeconds(pick(2, 3, 20)),
                 1 << 20));
+    writeTimeout = variesThresholds ? Duration.ofSeconds(pick(1, 5)) : REQUEST_TIMEOUT;
     if (seed % 8 == 0) {
       cluster.enableWarmUp();
     }
@@ -75,6 +86,21 @@ public final class Environment {
     for (int i = 0; i < machineCount; i++) {
       addMachine();
     }
+    if (variesThresholds) {
+      // The index's settings need level 3.
+      int level = random.nextInt(FeatureLevel.THIRD, LevelRange.SUPPORTED.newest() + 1);
+      for (Machine machine : machines) {
+        machine.kill();
+        machine
+            .getSimulatedNode()
+            .setSupportedLevels(new LevelRange(LevelRange.SUPPORTED.oldest(), level));
+        machine.start();
+      }
+    }
+  }
+
+  public Duration getWriteTimeout() {
+    return writeTimeout;
   }
 
   public boolean canAddMachine() {

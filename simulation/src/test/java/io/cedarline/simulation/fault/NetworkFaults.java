@@ -5,6 +5,7 @@ import io.cedarline.common.id.ReplicaId;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.simulation.NetworkConditions;
 import io.cedarline.common.simulation.SimulatedNetwork;
+import io.cedarline.common.transport.Lane;
 import io.cedarline.feed.simulation.SimulatedSink;
 import io.cedarline.replication.ReplicaState;
 import io.cedarline.replication.ReplicaStatus;
@@ -34,6 +35,13 @@ public final class NetworkFaults {
     this.history = history;
     random = environment.getRandom();
     network = environment.getNetwork();
+  }
+
+  /** Delays the messages of one lane behind a large one, whose bytes keep arriving. */
+  public void startSlowTransfer() {
+    Duration duration = environment.drawDelay(FaultTimer.LONG);
+    network.startSlowTransfer(environment.pickFrom(List.of(Lane.values())), duration);
+    timer.undoAfter(duration, () -> {});
   }
 
   public void degradeNetwork() {

@@ -60,6 +60,7 @@ public final class Clients {
   private final boolean usesDatedKeys;
   private final Map<String, Long> lastSeenSequences = new HashMap<>();
   private int openWriteCount;
+  private boolean wasThrottled;
 
   /** {@code usesDatedKeys} must be true if the index retains outcomes for less than the run. */
   public Clients(Environment environment, History history, boolean usesDatedKeys) {
@@ -74,6 +75,11 @@ public final class Clients {
 
   public List<String> getDocumentIds() {
     return documentIds;
+  }
+
+  /** Returns whether a write got a 429. */
+  public boolean wasThrottled() {
+    return wasThrottled;
   }
 
   public boolean hasOpenWrites() {
@@ -186,7 +192,12 @@ public final class Clients {
         node ->
             node.getDocuments()
                 .writeBulk(
-                    items, null, RefreshPolicy.NONE, REQUEST_TIMEOUT, NO_CREDENTIAL_CHECK, _ -> {}),
+                    items,
+                    null,
+                    RefreshPolicy.NONE,
+                    environment.getWriteTimeout(),
+                    NO_CREDENTIAL_CHECK,
+                    _ -> {}),
         results -> {
           for (int i = 0; i < writes.size(); i++) {
             WriteRecord write = writes.get(i);
@@ -198,12 +209,17 @@ public final class Clients {
           }
           finishAttempt(writes, attemptCount);
         },
-        _ -> finishAttempt(writes, attemptCount));
+        error -> {
+          wasThrottled |= error.getType().status() == 429;
+          finishAttempt(writes, attemptCount);
+        });
   }
 
   private void recordResponse(WriteRecord write, WriteOutcome outcome) {
     environment.trace("write {} of {}: {}", write.number, write.item.documentId(), outcome);
     write.recordResponse(outcome, getNanoTime());
+    wasThrottled |=
+        outcome instanceof WriteOutcome.Refused refused && refused.type().status() == 429;
     if (outcome instanceof WriteOutcome.Saved saved) {
       lastSeenSequences.put(write.item.documentId(), saved.eventId().sequence());
     }
