@@ -20,7 +20,7 @@ DOCUMENT_IDS = [str(number) for number in range(5000)]
 READER_COUNT = 72
 
 
-def main() -> str | None:
+def main(slow_endpoint: str = "_mget") -> str | None:
     with Deployment() as deployment, ThreadPoolExecutor(READER_COUNT) as executor:
         (node,) = deployment.form_cluster(1, executable=EXECUTABLE)
         url = node.url
@@ -33,8 +33,11 @@ def main() -> str | None:
         write_documents(url, "listings", [("wide", wide_source)])
         patterns = [f"*{'a.' * 100}{number}*" for number in range(400)]
         read = {"docs": [{"_id": "wide", "_source": patterns}]}
+        update = {"doc": {}, "_source": patterns}
+        body = read if slow_endpoint == "_mget" else update
+        slow_path = f"/listings/{slow_endpoint}?timeout=2s"
         reads = [
-            executor.submit(log_request, url, "POST", "/listings/_mget?timeout=2s", read, 60, 100)
+            executor.submit(log_request, url, "POST", slow_path, body, 60, 100)
             for _ in range(0 if CONTROL else READER_COUNT)
         ]
         time.sleep(2)
@@ -55,4 +58,5 @@ def main() -> str | None:
     return None
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(main)
