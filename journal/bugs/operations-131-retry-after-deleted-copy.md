@@ -1,6 +1,6 @@
 # operations-131: the remainder of operations-114
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: medium-low (a retry deletes later documents). Not a regression; 6e5e1da5 leaves it.
 - Promise: P2, docs/by-query.md#retries.
@@ -8,3 +8,6 @@ Open. A model tester found it on real processes. The cause was read in the code,
 - Cause: `KeyedTasks.isSuperseded` needs the copy to exist, so `listReplacements` takes the untouched source for a replacement, although it was restored before the task began.
 - Script: `tasks/by_query_retry_runs_again_after_copy_is_deleted.py`
 - `VIOLATION: the retry of a completed task got 200, and ran again in the source of the copy: 17 delete events, 7 of them for documents written after the first request`
+- Fix: An index that existed before the task replaces one of its indices only if it is known to be the later one. That replaces the check for a successor that still exists.
+- Test: `ByQueryRestoreTest.taskOfADeletedCopyDoesNotRunAgainInARestoredSource`, which failed without the fix.
+- Cost: if the task's copy is deleted and the alias moves to another copy from before the task, the retry gets the first result, as after any switch.

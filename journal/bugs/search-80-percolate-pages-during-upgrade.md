@@ -1,6 +1,6 @@
 # search-80: percolate pages skip and repeat hits during an upgrade from 0.4.0
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: medium (wrong answer, plain rolling upgrade). Regression by **39ab55aa**.
 - Promise: pages neither repeat nor skip hits across nodes; a mixed cluster answers like the former release until the level is raised.
@@ -8,3 +8,6 @@ Open. A model tester found it on real processes. The cause was read in the code,
 - Cause: `PercolateQuery` uses `SavedQueryScorer` at every feature level, while 0.4.0 scores 1. A hit's score depends on the replica that answers. `min_score` is affected in the same way (not run).
 - Script: `upgrade/percolate_pages_differ_between_releases.py`
 - `VIOLATION: pages by from return 51 of 60 matches; pages by search_after return 50 of 60 matches`
+- Fix: Only an index with `analysis_version` 3 is scored, which needs level 4. A gate on the level was rejected: it would change the order and cost of existing alerts at the raise.
+- Test: `PercolatorTest.hitOfAnIndexThatAnEarlierReleaseCanHoldScoresOne`, which failed without the fix.
+- Cost: an earlier index scores 1 until a rollover.

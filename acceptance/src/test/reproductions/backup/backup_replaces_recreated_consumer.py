@@ -43,6 +43,7 @@ def main():
         url = deployment.form_cluster(1, first_slot=1, directory_prefix="new-")[0].url
         print(run_checked("restore", directory, "--url", url))
         call_checked(url, "POST", "/_feed/audit/_resume")
+        call_checked(url, "POST", "/_feed/audit/_resolve?action=replay")
         call_checked(url, "POST", "/orders/_refresh")
         document_count = call_checked(url, "GET", "/orders/_count")["count"]
         event_count = len(read_feed(url, "audit")[0])

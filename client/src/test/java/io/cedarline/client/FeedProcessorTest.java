@@ -52,6 +52,21 @@ class FeedProcessorTest {
   }
 
   @Test
+  void refusalDoesNotKeepAReadFromPassingASlowLink() throws Exception {
+    String body = "{\"events\":[" + EVENT + "],\"cursor\":\"c1\"}";
+    Duration timeout = Duration.ofSeconds(2);
+    Response slow = new Response(200, body, timeout.multipliedBy(3).dividedBy(2L * body.length()));
+    try (ScriptedNode node =
+        new ScriptedNode(slow, new Response(503, "{}"), slow, new Response(400, "{}"))) {
+      ApiClient client =
+          new ApiClient(List.of(node.getUrl()), ConnectionSettings.DEFAULT.withTimeout(timeout));
+      FeedConsumer consumer =
+          new FeedConsumer(client, RetryPolicy.withTimeout(Duration.ofSeconds(30)), "audit");
+      assertThat(consumer.readPage(null, ReadOptions.DEFAULT).endCursor()).isEqualTo("c1");
+    }
+  }
+
+  @Test
   void readOutlastsTheTimeoutOnlyWhileItsResponseArrives() throws Exception {
     String body = "{\"events\":[" + EVENT + "],\"cursor\":\"c1\"}";
     Duration timeout = Duration.ofSeconds(2);

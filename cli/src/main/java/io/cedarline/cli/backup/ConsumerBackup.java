@@ -139,10 +139,15 @@ final class ConsumerBackup {
         .anyMatch(List.of("delivering", "completed")::contains);
   }
 
-  /** Returns the consumers of the start that have been deleted since. */
+  /** Returns the consumers of the start that this index has lost, without a successor by name. */
   List<JsonNode> listDeletedConsumers() {
+    List<JsonNode> presentNames =
+        statuses.values().stream()
+            .filter(status -> !deletedUuids.contains(getUuid(status)))
+            .map(status -> status.path("name"))
+            .toList();
     return initialStatuses.stream()
-        .filter(status -> deletedUuids.contains(getUuid(status)))
+        .filter(status -> !presentNames.contains(status.path("name")))
         .toList();
   }
 

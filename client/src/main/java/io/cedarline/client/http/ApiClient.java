@@ -53,7 +53,7 @@ public final class ApiClient {
   private final NodeSelector selector;
   private final boolean allowsIdleTimeout;
 
-  /** The timeouts since the last response that arrived within one. */
+  /** The timeouts since the last success that arrived within one. */
   private final AtomicInteger timeoutCount = new AtomicInteger();
 
   public ApiClient(List<URI> urls) {
@@ -286,7 +286,7 @@ public final class ApiClient {
     long timeoutMillis = settings.timeout().toMillis();
     try {
       int status = awaitResult(exchange, currentDeadlineNanos).statusCode();
-      if (deadlineNanos - System.nanoTime() > 0) {
+      if (status == 200 && deadlineNanos - System.nanoTime() > 0) {
         timeoutCount.set(0);
       }
       return new ApiResponse(description, status, body.toByteArray());

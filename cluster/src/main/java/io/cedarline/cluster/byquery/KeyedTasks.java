@@ -127,7 +127,7 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
     return indices.stream()
         .filter(index -> index.restoreSource() != null && !coveredUuids.contains(index.uuid()))
         .filter(index -> lacksIndexOf(index.findOriginalUuid(), coveredOriginalUuids))
-        .filter(index -> !isSuperseded(index, coveredUuids))
+        .filter(index -> !predatesTasks(index) || succeedsAny(index, coveredUuids))
         .filter(index -> tasks.stream().noneMatch(task -> precedesBackup(task, index)))
         .toList();
   }
@@ -141,15 +141,24 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
                 Collections.frequency(getKey(task).originalUuids(), originalUuid) > coveredCount);
   }
 
-  /** Returns whether the tasks ran only in later restores than {@code index}, which still exist. */
-  private boolean isSuperseded(IndexMetadata index, Set<UUID> coveredUuids) {
-    List<IndexMetadata> successors =
-        state.indices().values().stream()
-            .filter(other -> coveredUuids.contains(other.uuid()) && other.supersedes(index))
-            .toList();
-    return !lacksIndexOf(
-        index.findOriginalUuid(),
-        successors.stream().map(IndexMetadata::findOriginalUuid).toList());
+  /** The task of a partial restore lacks some of its indices, and its start is not the real one. */
+  private boolean predatesTasks(IndexMetadata index) {
+    return tasks.stream()
+        .allMatch(
+            task ->
+                index.creationMillis() <= task.startMillis()
+                    && getKey(task).indexUuids().size() == getKey(task).originalUuids().size());
+  }
+
+  /**
+   * Returns whether {@code index} is known to be a restore of one of {@code uuids}, or a later one.
+   */
+  private boolean succeedsAny(IndexMetadata index, Set<UUID> uuids) {
+    IndexMetadata.RestoreSource source = Objects.requireNonNull(index.restoreSource());
+    return uuids.contains(source.indexUuid())
+        || uuids.contains(source.originalUuid())
+        || state.indices().values().stream()
+            .anyMatch(other -> uuids.contains(other.uuid()) && index.supersedes(other));
   }
 
   /** Throws a 409 if a new task in {@code replacements} would apply {@code max_docs} again. */

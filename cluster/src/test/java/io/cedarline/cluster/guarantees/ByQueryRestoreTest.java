@@ -580,4 +580,17 @@ class ByQueryRestoreTest {
 
     assertKeyIsRefused(409);
   }
+
+  @Test
+  void taskOfADeletedCopyDoesNotRunAgainInARestoredSource() {
+    replaceIndices(new Backup(INDEX, () -> {}));
+    restoreIndices("-copy", new Backup(INDEX, () -> {}));
+    moveAlias(INDEX + "-copy");
+    String taskId = fixture.startTask(QUERY);
+    fixture.finishTask(taskId);
+    moveAlias(INDEX);
+    deleteIndex(INDEX + "-copy");
+
+    assertThat(fixture.startTask(QUERY)).isEqualTo(taskId);
+  }
 }

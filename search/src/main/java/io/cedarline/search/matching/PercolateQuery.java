@@ -117,7 +117,8 @@ public final class PercolateQuery extends Query {
           context.budget().addPercolatedBytes(matches.ramBytesUsed());
           matchesBySegment.put(key, matches);
         }
-        if (scoreMode.needsScores()) {
+        // An index of an earlier version can have replicas on a release that scores 1.
+        if (scoreMode.needsScores() && context.schema().getSettings().getAnalysisVersion() >= 3) {
           return new DefaultScorerSupplier(
               new SavedQueryScorer(
                   context, field, batch, leaf.reader(), matches.iterator(), boost));

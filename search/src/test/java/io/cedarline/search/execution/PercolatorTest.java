@@ -182,7 +182,9 @@ class PercolatorTest {
             "{'match':{'title':{'query':'brass lamp','boost':3}}}",
             "{'match_phrase':{'title':'brass lamp'}}",
             "{'constant_score':{'filter':{'term':{'price':5}},'boost':7}}");
-    try (TestShards queries = new TestShards(directory.resolve("queries"), SCHEMA, 2);
+    IndexSchema schema =
+        TestSchemas.createSchema("{\"index.analysis_version\":\"3\"}", MAPPINGS.formatted(""));
+    try (TestShards queries = new TestShards(directory.resolve("queries"), schema, 2);
         TestShards documents = new TestShards(directory.resolve("documents"), SCHEMA, 1)) {
       sources.forEach(source -> documents.upsert(source, TestSchemas.parseJson(source)));
       documents.refresh();
@@ -202,6 +204,20 @@ class PercolatorTest {
               .hits();
 
       assertThat(hits.stream().collect(Collectors.toMap(Hit::id, Hit::score))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void hitOfAnIndexThatAnEarlierReleaseCanHoldScoresOne() {
+    try (TestShards queries = new TestShards(directory, SCHEMA, 1)) {
+      queries.upsert("a", TestSchemas.parseJson("{'saved':{'match':{'title':'lamp'}}}"));
+      queries.refresh();
+
+      assertThat(
+              queries
+                  .search("{'query':{'percolate':{'field':'saved','document':{'title':'lamp'}}}}")
+                  .maxScore())
+          .isEqualTo(1f);
     }
   }
 
