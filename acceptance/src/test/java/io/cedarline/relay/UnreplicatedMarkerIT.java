@@ -1,20 +1,34 @@
 package io.cedarline.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.acceptance.client.KafkaBroker;
 import io.cedarline.acceptance.fixture.CommandProcess;
 import io.cedarline.acceptance.fixture.Polling;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -52,6 +66,19 @@ class UnreplicatedMarkerIT {
       TransactionDescription state = transactions.awaitCommitCompletion();
       assertThat(transactions.findMissingMarkers(replicated, state)).isEmpty();
 
+      try (Admin replicaAdmin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()))) {
+        CompletableFuture<Void> commit =
+            CompletableFuture.runAsync(
+                other::commitTransaction,
+                CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS));
+        assertThat(
+                createWithStaleReplicaList(kafka, replicaAdmin)
+                    .findMissingMarkers(replicated, state))
+            .isEmpty();
+        commit.join();
+      }
+
+      writeRecord(other);
       Map<TopicPartition, EventOffsets.Range> unreplicated = writeRecord(relay);
       follower.kill();
       relay.commitTransaction();
@@ -61,7 +88,41 @@ class UnreplicatedMarkerIT {
 
       assertThat(findUnconfirmedPartitions(transactions, unreplicated, state))
           .containsExactly(PARTITION);
+
+      try (Admin replicaAdmin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()));
+          ExecutorService executor = Executors.newSingleThreadExecutor()) {
+        Future<?> check =
+            executor.submit(
+                () ->
+                    createWithStaleReplicaList(kafka, replicaAdmin)
+                        .findMissingMarkers(unreplicated, state));
+        assertThatThrownBy(() -> check.get(2, TimeUnit.SECONDS), "the marker was confirmed")
+            .isInstanceOf(TimeoutException.class);
+        executor.shutdownNow();
+      }
     }
+  }
+
+  /** Returns an instance whose metadata lists only the leader of the two replicas as in sync. */
+  private static OpenTransactions createWithStaleReplicaList(
+      KafkaConnection kafka, Admin replicaAdmin) {
+    Node leader = new Node(1, "localhost", 0);
+    TopicPartitionInfo partition =
+        new TopicPartitionInfo(
+            0, leader, List.of(leader, new Node(2, "localhost", 0)), List.of(leader));
+    TopicDescription topic = new TopicDescription(PARTITION.topic(), false, List.of(partition));
+    DescribeTopicsResult result =
+        new DescribeTopicsResult(null, Map.of(topic.name(), KafkaFuture.completedFuture(topic))) {};
+    Admin admin =
+        (Admin)
+            Proxy.newProxyInstance(
+                Admin.class.getClassLoader(),
+                new Class<?>[] {Admin.class},
+                (_, method, arguments) ->
+                    method.getName().equals("describeTopics")
+                        ? result
+                        : method.invoke(broker.getAdmin(), arguments));
+    return new OpenTransactions(admin, replicaAdmin, kafka.getCommittedReader(), "relay");
   }
 
   /** A failed check ends the relay's session, as a missing marker does. */

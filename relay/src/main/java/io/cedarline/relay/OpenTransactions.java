@@ -21,8 +21,8 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
@@ -169,7 +169,7 @@ final class OpenTransactions {
         range -> range.end() + 1,
         current.producerId(),
         current.producerEpoch() - 1,
-        this::fetchProducersOfReplicas);
+        partitions -> fetchProducersOfReplicas(partitions, ranges));
   }
 
   private interface ProducerSource {
@@ -219,11 +219,14 @@ final class OpenTransactions {
   }
 
   /**
-   * Returns the answer of each in-sync replica, because a leader also reports a marker that no
-   * follower has, and that its successor would lack.
+   * Returns the answer of each replica, because a leader also reports a marker that no follower
+   * has, and that its successor would lack. A replica that is not listed as in sync may be that
+   * successor, because the list can be stale. Its partition has no answers: this waits until the
+   * last stable offset has passed its range, or throws a {@link KafkaException}.
    */
   private List<Map<TopicPartition, PartitionProducerState>> fetchProducersOfReplicas(
-      Set<TopicPartition> partitions) throws InterruptedException {
+      Set<TopicPartition> partitions, Map<TopicPartition, Range> ranges)
+      throws InterruptedException {
     if (partitions.isEmpty()) {
       return List.of();
     }
@@ -234,17 +237,19 @@ final class OpenTransactions {
                 .allTopicNames());
     Map<Integer, List<TopicPartition>> partitionsByBroker = new HashMap<>();
     for (TopicPartition partition : partitions) {
-      List<Node> replicas =
-          requireNonNull(topics.get(partition.topic()))
-              .partitions()
-              .get(partition.partition())
-              .isr();
-      if (replicas.isEmpty()) {
-        throw new KafkaException("partition [" + partition + "] has no in-sync replica");
+      TopicPartitionInfo info =
+          requireNonNull(topics.get(partition.topic())).partitions().get(partition.partition());
+      if (info.isr().size() < info.replicas().size()) {
+        long endOffset = requireNonNull(ranges.get(partition)).end();
+        committedReader.readRange(partition, endOffset, endOffset + 1, _ -> {});
+        continue;
       }
-      replicas.forEach(
-          node ->
-              partitionsByBroker.computeIfAbsent(node.id(), _ -> new ArrayList<>()).add(partition));
+      info.isr()
+          .forEach(
+              node ->
+                  partitionsByBroker
+                      .computeIfAbsent(node.id(), _ -> new ArrayList<>())
+                      .add(partition));
     }
     List<Map<TopicPartition, PartitionProducerState>> states = new ArrayList<>();
     for (Map.Entry<Integer, List<TopicPartition>> entry : partitionsByBroker.entrySet()) {
