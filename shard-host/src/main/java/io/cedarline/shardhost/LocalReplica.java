@@ -264,10 +264,9 @@ final class LocalReplica implements ShardReplica, ShardStateMachine.Observer {
       throw new ShardUnavailableException(
           "shard [" + getShardId() + "] is splitting or changing its leader", false);
     }
-    ShardState pending = leadership.log().getPendingState();
     return leadership
         .log()
-        .append(CommandEvaluator.evaluate(command, pending, group))
+        .append(CommandEvaluator.evaluate(command, leadership.log(), group))
         .thenAccept(_ -> {});
   }
 

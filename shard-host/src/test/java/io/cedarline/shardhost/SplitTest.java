@@ -8,6 +8,7 @@ import static io.cedarline.shardhost.ShardCluster.findSearchableIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.replication.testing.TestNode;
 import io.cedarline.search.index.LuceneOptions;
 import io.cedarline.search.index.LuceneSearchIndexStore;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitTest {
   private static final List<ShardId> CHILDREN = ROOT.getChildren();
@@ -137,6 +139,38 @@ class SplitTest {
     for (TestNode<ShardHost> node : cluster.nodes.getNodes()) {
       assertThat(cluster.getStores(node).listShards()).containsExactlyElementsOf(GRANDCHILDREN);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyInheritedDocumentsGetACopy(boolean restartsNodes) {
+    ShardCluster cluster = new ShardCluster();
+    cluster
+        .nodes
+        .getNodes()
+        .forEach(node -> node.getRuntime().getFeatureLevel().recordCommitted(FeatureLevel.FOURTH));
+    cluster.addConsumer(Origin.RESHARD);
+    List<String> inheritedIds = cluster.loadDocuments(6_000, "{'price':1}");
+
+    cluster.execute(ROOT, new ShardCommand.Split());
+    for (int i = 0; i < 20; i++) {
+      cluster.write(CHILDREN, index("new" + i, "create", "{'price':2}"));
+      cluster.write(CHILDREN, index("d" + i, "first", "{'price':2}"));
+      cluster.write(CHILDREN, index("d" + i, "second", "{'price':3}"));
+      cluster.write(CHILDREN, Mutations.delete("d" + (100 + i), "delete"));
+      if (restartsNodes && i == 2) {
+        cluster.restartAll();
+      }
+    }
+    awaitCleanup(cluster, CHILDREN);
+
+    List<Event> copies =
+        readAllEvents(cluster, CHILDREN).stream()
+            .filter(event -> event.type() == EventType.COPY)
+            .toList();
+    assertThat(copies.stream().map(Event::documentId).sorted().toList())
+        .isEqualTo(inheritedIds.stream().sorted().toList());
+    assertThat(copies).allMatch(event -> event.version() == 1);
   }
 
   @Test

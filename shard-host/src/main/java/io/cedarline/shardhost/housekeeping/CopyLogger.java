@@ -2,7 +2,6 @@ package io.cedarline.shardhost.housekeeping;
 
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.runtime.WorkerPool;
-import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.mutation.HousekeepingMutation;
 import io.cedarline.shard.state.CopyJob;
@@ -50,19 +49,12 @@ public final class CopyLogger implements Job {
     if (!leadership.log().getPendingState().copyJobs().contains(job)) {
       return List.of();
     }
-    List<HousekeepingMutation> copies =
-        page.items().stream().map(item -> createCopy(job.origin(), item.documentId())).toList();
+    List<HousekeepingMutation.JobCopy> copies =
+        page.items().stream()
+            .map(item -> new HousekeepingMutation.JobCopy(item.documentId(), job))
+            .toList();
     List<LogRecord> records = HousekeepingEvaluator.evaluateCopies(leadership.log(), copies);
     records.add(new LogRecord.CopyProgress(job.id(), page.nextHash()));
     return records;
-  }
-
-  private static HousekeepingMutation createCopy(Origin origin, String documentId) {
-    return switch (origin) {
-      case RESHARD -> new HousekeepingMutation.ReshardCopy(documentId);
-      case ROLLOVER -> new HousekeepingMutation.RolloverCopy(documentId);
-      case CLIENT, REPAIR, EXPIRY, SNAPSHOT ->
-          throw new IllegalStateException("a copy job cannot have the origin " + origin);
-    };
   }
 }

@@ -366,7 +366,7 @@ final class ClientEntryBuilder {
           e.getType(), Utf8.truncateToEncodable(e.getReason(), MAX_REASON_LENGTH));
     }
     if (current != null && !(effect instanceof OperationEvaluator.Unchanged)) {
-      state.history().findCopyBeforeChange(documentKey, current).ifPresent(this::addCopy);
+      state.listCopiesBeforeChange(documentKey, current).forEach(this::addCopy);
     }
     return switch (effect) {
       case OperationEvaluator.Unchanged unchanged -> unchanged.outcome();
@@ -392,7 +392,7 @@ final class ClientEntryBuilder {
   }
 
   /** {@link #addDocument} has already counted the bytes of the copied source. */
-  private void addCopy(LogRecord.SnapshotCopy copy) {
+  private void addCopy(LogRecord copy) {
     records.add(copy);
     nextSequence++;
   }

@@ -5,6 +5,7 @@ import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.replication.ReplicatedGroup;
 import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.command.ShardCommand;
@@ -30,8 +31,14 @@ public final class CommandEvaluator {
 
   /** Returns no records for a command that would change nothing, such as a repeated one. */
   public static List<LogRecord> evaluate(
-      ShardCommand command, ShardState state, ReplicatedGroup group) {
+      ShardCommand command, LeaderLog log, ReplicatedGroup group) {
+    ShardState state = log.getPendingState();
     return switch (command) {
+      case ShardCommand.Split _ when log.getFeatureLevel() >= FeatureLevel.FOURTH -> {
+        List<LogRecord> records = new ArrayList<>(createRecords(command, state, group));
+        records.add(new LogRecord.Command(new ShardCommand.RestrictCopyJob()));
+        yield records;
+      }
       case ShardCommand.CommitCursor commit -> {
         checkCursor(commit, state);
         yield createRecords(commit.acknowledgement(), state, group);

@@ -9,7 +9,7 @@ import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.log.LogRecord.DocumentEvent;
 import io.cedarline.shard.mutation.HousekeepingMutation;
-import io.cedarline.shard.state.FeedHistory;
+import io.cedarline.shard.state.CopyJob;
 import io.cedarline.shard.store.StoredValue;
 import io.cedarline.shard.store.TableKey;
 import java.util.ArrayList;
@@ -67,7 +67,6 @@ public final class HousekeepingEvaluator {
       long maxByteCount,
       Predicate<Document> isExpired) {
     UUID indexUuid = log.getPendingState().shardId().indexUuid();
-    FeedHistory history = log.getPendingState().history();
     List<LogRecord> records = new ArrayList<>();
     long byteCount = 0;
     for (int i = 0; i < maxCount && byteCount < maxByteCount && mutations.hasNext(); i++) {
@@ -81,7 +80,7 @@ public final class HousekeepingEvaluator {
       switch (mutation) {
         case HousekeepingMutation.Expire _ -> {
           if (isExpired.test(document)) {
-            history.findCopyBeforeChange(key, document).ifPresent(records::add);
+            records.addAll(log.getPendingState().listCopiesBeforeChange(key, document));
             records.add(DocumentEvent.ofExpiry(mutation.getOrigin(), mutation.documentId(), live));
           }
         }
@@ -92,9 +91,11 @@ public final class HousekeepingEvaluator {
                     List.of(consumer.registration().uuid()), documentId, document));
           }
         }
-        case HousekeepingMutation.ReshardCopy _, HousekeepingMutation.RolloverCopy _ ->
-            records.add(
-                DocumentEvent.ofCopy(mutation.getOrigin(), mutation.documentId(), document));
+        case HousekeepingMutation.JobCopy(String documentId, CopyJob job) -> {
+          if (job.needsCopy(key.key().hash(), document)) {
+            records.add(DocumentEvent.ofCopy(job.origin(), documentId, document));
+          }
+        }
       }
     }
     return records;

@@ -444,10 +444,7 @@ public final class WriteQueue {
               }
               ShardCommand update = new ShardCommand.UpdateDefinition(current);
               return scope.resume(
-                  submitBackground(
-                      () ->
-                          CommandEvaluator.evaluate(
-                              update, log.getPendingState(), context.group())));
+                  submitBackground(() -> CommandEvaluator.evaluate(update, log, context.group())));
             });
   }
 

@@ -91,6 +91,12 @@ public sealed interface ShardCommand {
   record Split() implements ShardCommand {}
 
   /**
+   * Restricts the copies of the preceding {@link Split} to inherited documents. A leader adds it to
+   * the split's entry from feature level 4.
+   */
+  record RestrictCopyJob() implements ShardCommand {}
+
+  /**
    * Starts to build {@code definition} beside the active generation, unless the shard has already
    * seen this generation or a later one. A generation number is never reused, even after an abort.
    */
@@ -172,6 +178,7 @@ public sealed interface ShardCommand {
       case 31 ->
           new ImportSharedEvents(
               input.readVarLong(), input.readList(BackupEvents.ADDRESSED_EVENT_CODEC.decoder()));
+      case 33 -> new RestrictCopyJob();
       default -> throw new CorruptDataException("unknown shard command tag " + tag);
     };
   }
@@ -210,6 +217,7 @@ public sealed interface ShardCommand {
               .writeVarLong(delivery.limitVersion);
       case Refresh _ -> output.writeByte(4);
       case Split _ -> output.writeByte(5);
+      case RestrictCopyJob _ -> output.writeByte(33);
       case BeginRollover begin -> begin.definition.write(output.writeByte(6));
       case FinishRollover finish -> output.writeByte(7).writeVarLong(finish.generation);
       case AbortRollover abort -> output.writeByte(8).writeVarLong(abort.generation);

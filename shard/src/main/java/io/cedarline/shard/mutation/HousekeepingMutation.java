@@ -2,6 +2,7 @@ package io.cedarline.shard.mutation;
 
 import io.cedarline.shard.consumer.ConsumerPosition;
 import io.cedarline.shard.event.Origin;
+import io.cedarline.shard.state.CopyJob;
 
 /** A mutation that a shard leader starts by itself. It has no wire form and no client origin. */
 public sealed interface HousekeepingMutation extends Mutation {
@@ -13,19 +14,11 @@ public sealed interface HousekeepingMutation extends Mutation {
     }
   }
 
-  /** Restates a document that the shard inherited in a split. */
-  record ReshardCopy(String documentId) implements HousekeepingMutation {
+  /** Restates a document after a split or rollover, if {@code job} still lacks it. */
+  record JobCopy(String documentId, CopyJob job) implements HousekeepingMutation {
     @Override
     public Origin getOrigin() {
-      return Origin.RESHARD;
-    }
-  }
-
-  /** Restates a document after a rollover. */
-  record RolloverCopy(String documentId) implements HousekeepingMutation {
-    @Override
-    public Origin getOrigin() {
-      return Origin.ROLLOVER;
+      return job.origin();
     }
   }
 

@@ -4,12 +4,16 @@ import io.cedarline.common.codec.BinaryReader;
 import io.cedarline.common.codec.BinaryWriter;
 import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.shard.Document;
 import io.cedarline.shard.backup.ImportPhase;
 import io.cedarline.shard.consumer.FeedState;
 import io.cedarline.shard.log.HistoryReader.Bounds;
 import io.cedarline.shard.log.HistoryReader.Position;
+import io.cedarline.shard.log.LogRecord;
 import io.cedarline.shard.log.ShardEntry;
+import io.cedarline.shard.store.TableKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +112,18 @@ public record ShardState(
         copyJobs.stream().filter(job -> job.nextHash() < range.end()).toList(),
         importPhase,
         fenceVersion);
+  }
+
+  /** Returns the events that must precede a change of the live {@code document}. */
+  public List<LogRecord> listCopiesBeforeChange(TableKey key, Document document) {
+    List<LogRecord> copies = new ArrayList<>();
+    history.findCopyBeforeChange(key, document).ifPresent(copies::add);
+    for (CopyJob job : copyJobs) {
+      if (job.isRestricted() && job.needsCopy(key.key().hash(), document)) {
+        copies.add(LogRecord.DocumentEvent.ofCopy(job.origin(), key.getDocumentId(), document));
+      }
+    }
+    return copies;
   }
 
   /** Returns the share of this shard's range that lies below {@code nextHash}, from 0 to 1. */

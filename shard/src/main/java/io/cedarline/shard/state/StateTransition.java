@@ -131,12 +131,13 @@ final class StateTransition {
       case ShardCommand.CommitCursor _, ShardCommand.AcknowledgeDelivery _ ->
           throw new IllegalStateException("a leader logs only the acknowledgement of " + command);
       case ShardCommand.Refresh _ -> {}
-      case ShardCommand.Split _ -> copyJobs.add(new CopyJob(nextSequence, Origin.RESHARD, 0));
+      case ShardCommand.Split _ -> copyJobs.add(new CopyJob(nextSequence, Origin.RESHARD));
+      case ShardCommand.RestrictCopyJob _ -> copyJobs.replaceAll(job -> job.restrict(nextSequence));
       case ShardCommand.BeginRollover begin -> generations = generations.begin(begin.definition());
       case ShardCommand.FinishRollover finish -> {
         if (generations.isPending(finish.generation())) {
           replaceActiveDefinition(generations.finish());
-          copyJobs.add(new CopyJob(nextSequence, Origin.ROLLOVER, 0));
+          copyJobs.add(new CopyJob(nextSequence, Origin.ROLLOVER));
         }
       }
       case ShardCommand.AbortRollover abort -> generations = generations.abort(abort.generation());
