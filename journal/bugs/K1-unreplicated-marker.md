@@ -11,5 +11,19 @@ Found by a model's review of the documented limits of release 0.4.0.
   requests have a client of their own.
 - **Tests.** `UnreplicatedMarkerIT`.
 - **Cost.** On a shared topic, one metadata request and one request to each replica for each page, and a new session if a replica is down. The list of replicas
-  comes from a broker's metadata. If that also predates the return of the next leader to the in-sync replicas, and all others have the marker, the check still
-  passes.
+  comes from a broker's metadata.
+
+## A stale list of in-sync replicas
+
+That list can omit the next leader. So the replicas' answers now count only if it names every assigned replica. Otherwise the relay waits until the last stable
+offset passes the page, for 30 s in each session. `UnreplicatedMarkerIT` gives the relay such a list; without the fix, it confirmed the marker at once.
+
+| Rejected on paper | Why |
+|---|---|
+| Ask the unlisted replicas too, and ignore those that are down | The marker is lost when the next leader is down. |
+| Ask them, and fail if one is down | A new session for each page during every broker restart. |
+| Compare the high watermark with the marker's offset | No client API returns that offset. |
+
+- **Cost.** While a partition is under-replicated and another producer's transaction is open in it, the relay writes one page for each such transaction.
+  Readers with `read_committed` wait for it in any case.
+- **Remainder**, inferred. The metadata can also predate a reassignment that added the next leader, and list all former replicas as in sync.
