@@ -105,3 +105,31 @@ are the former behaviour (`LoadMappingsTest`, `MockCluster`, `MixedPlacementTest
 
 The new `disputed_clock_deletes_live_documents_by_query.py` rightly accepts
 a 503 while two clocks disagree. Its control accepted that too, although the clocks agree. The control requires the 200 again; it was run, and passes.
+
+## The changes from 5b848c44 to fd5e8faf
+
+Another model, which wrote none of them, read the changes to existing tests, scripts and the benchmark's checker. It ran no test.
+No seed, timeout or limit was eased.
+
+### Less strict in one case
+
+| Test | What it no longer detects | What would restore it |
+|---|---|---|
+| The simulator's `MajorityCheck` | It is stricter overall: it checks once, at the acknowledgement. But it accepts the last membership in the log of any reachable replica, also a deposed leader's that is never applied. The former check accepted only applied ones. | Accept an appended membership only from a replica that led the shard during the request. |
+| `FeedProcessorTest.readLeavesSlowNodesForAFastOne` | Three slow nodes replace one, with the same limits. That is harder, but the list of exactly two addresses is no longer tested. | Run it with one and with three slow nodes. |
+| `isolated_node_accepts_deleted_user.py`, only its control | It passes on a 401 for health. That is justified: the 401 is the right answer, and the old control failed on it. The run with the trigger is unchanged. | Nothing is needed. |
+
+### Changes that hold
+
+| Verdict | Tests |
+|---|---|
+| Stricter | `WorkloadRun` and `BenchIT` check the answers that were discarded, and the simulator sends `confirm_clock` in fewer cases, with the same draws. That closes those two gaps of the earlier readings. `WrongValueTest.drainReportsAnUnresolvedKey` must pass. `opensearch_options_get_unlisted_400.py` accepts no documented 400. `alerts_survive_listings_at_the_limits.py` has 249,985 values instead of 200,000. |
+| Stricter: core-150 | The three scripts count a 409 as a violation outside their controls. `repeat_starts_new_task_in_index_that_was_copied_earlier.py` also compares all matches, and its new refresh exposes the later documents to a wrong task. |
+| Stricter: `WriteOrderTest` | The former workload moved to `noItemOfABusyIdIsSavedAfterOneForAnUnavailableIndex`, whose assertion implies the former one. The former name has a new workload with a third alias. |
+| The expected value follows a fix or a format | `ByQueryTimeTest.minorityOfSevenClocksDoesNotDecideNow` requires the right count instead of a 503, under the same faults; a new test covers that refusal. `restore_at_level_1_doubles_retry.py` names level 4, which its backup needs. |
+| Deleted with its subject | `LoadHistoryTest` tested only `LoadHistory.isReplaced`. `LoadRepeatIT` covers the wider rule, and `LoadIdentityIT` still requires that an unfinished load without ids blocks other files. |
+| The set-up differs, and the checks are the same | `backup_replaces_recreated_consumer.py` sends `replay`, as the manual requires, and still counts every event. `SimulatedSink` scales its timeout and bytes as the real client does; the factor is 1 in the existing test of a slow link. `UnreplicatedMarkerIT` has two more checks, and opens the other transaction again before the fault. `LostVoterTest` wipes the stopped node's disk later. `TestShards` supplies the sources. |
+| The same steps, moved or with new parameters whose defaults are the former values | `FilterTimeoutTest`, `RestoreTest`, `ByQueryRestoreTest`, `MixedPlacementTest`, `CommonClockStepTest`, `RecordLoadsTest`, `MockCluster`, the feed's models, the simulator's existing seeds, and the other changed scripts. `stale_external_version_revives_deleted_document.py` no longer lists the events in its message. |
+| The earlier move to `slow_link_support.py` (a0aca039) | As strict. Both functions and the rate of 64 KiB/s are identical, and `slow_sink_link_never_drains_backlog.py` keeps its workload and timeout. |
+
+The other files only gained tests. A script that left `expected-failures.txt` must now pass.

@@ -8,7 +8,7 @@ Found by a model tester of the fixes since 0.4.0, on real processes.
   repeat the old file, and marking it complete would make that machine skip the unsent rows.
 - **Wrong guess.** The first version ignored every replaced load. `LoadSequenceIT` failed: a file without ids can be resumed from a copy, and would then double rows.
 - **Limit.** A record has no paths, and shows ids only through `--id-field`. So another state directory, or a load with an `_id` column, still gets the refusal, which names the request that abandons the load.
-- **Test.** `LoadHistoryTest`, and `load/superseded_load_blocks_later_files.py`.
+- **Test.** A unit test that the second fix removed, and `load/superseded_load_blocks_later_files.py`.
 
 ## The second fix
 

@@ -13,6 +13,6 @@ The cause: `ClusterClock.selectPeers` takes the first four live nodes, so three 
 The fix: beyond five nodes, a task that uses `now` reads all nodes' clocks once, and gets a 503 unless most of those that answer share the sample's time. It costs one request to each node.
 It does not take the larger majority's time instead, because the node dates the task's keys by the sample. Other stored times still follow the sample.
 
-`ByQueryTimeTest.sampledMinorityOfClocksDecidesNoQueryWithNow` fails without the fix. The script is `clocks/minority_of_clocks_decides_now.py`.
+A test in `ByQueryTimeTest` failed without the fix. The script is `clocks/minority_of_clocks_decides_now.py`.
 
 [core-163](core-163-unsampled-witness.md) has since removed the sample and this check. The test is now `minorityOfSevenClocksDoesNotDecideNow`, and expects the right answer instead of the 503.
