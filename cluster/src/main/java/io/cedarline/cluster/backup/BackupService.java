@@ -15,6 +15,7 @@ import io.cedarline.common.codec.UnsupportedVersionException;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.HashRange;
+import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.id.ShardId;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.FeatureLevel;
@@ -181,7 +182,7 @@ public final class BackupService {
   }
 
   /** All attempts of a request with an id get one UUID, so that none replaces another's index. */
-  private UUID selectUuid(ClusterState state, RestoreSpec spec) {
+  UUID selectUuid(ClusterState state, RestoreSpec spec) {
     if (spec.requestId() == null) {
       return metadata.generateUuid();
     }
@@ -211,7 +212,27 @@ public final class BackupService {
         .thenCompose(
             _ ->
                 executeCommand(
-                    indexUuid, new ShardCommand.BeginImport(firstSequence, spec.keyWatermark())));
+                    indexUuid, new ShardCommand.BeginImport(firstSequence, spec.keyWatermark())))
+        .thenCompose(_ -> importIfReplaced(definition, spec.nextSequence()));
+  }
+
+  /**
+   * A shard records a replaced definition only once it has sequence numbers, which is from the
+   * start of its import. This covers a change of {@code definition} before that.
+   */
+  private CompletableFuture<Void> importIfReplaced(IndexDefinition definition, long endSequence) {
+    return metadata
+        .readLatestState(TIMEOUT)
+        .thenCompose(
+            state ->
+                RestoreCommands.getIndex(state, definition.uuid()).definition().version()
+                        == definition.version()
+                    ? CompletableFuture.completedFuture(null)
+                    : executeCommand(
+                        definition.uuid(),
+                        new ShardCommand.ImportMappings(
+                            new RangePeriod(
+                                definition, RangePositions.of(HashRange.ALL, endSequence)))));
   }
 
   /**
