@@ -48,8 +48,15 @@ final class WordDelimiters {
     CharArraySet protectedWords = new CharArraySet(parameters.getStrings("protected_words"), false);
     return input -> {
       TokenStream graph =
-          new WordDelimiterGraphFilter(
-              input, true, WordDelimiterIterator.DEFAULT_WORD_DELIM_TABLE, flags, protectedWords);
+          new TokenSplitter(
+              input,
+              tokens ->
+                  new WordDelimiterGraphFilter(
+                      tokens,
+                      true,
+                      WordDelimiterIterator.DEFAULT_WORD_DELIM_TABLE,
+                      flags,
+                      protectedWords));
       return keepsGraph ? graph : new FlattenGraphFilter(graph);
     };
   }

@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
@@ -22,6 +24,11 @@ import org.apache.lucene.analysis.cjk.CJKAnalyzer;
 import org.apache.lucene.analysis.core.WhitespaceTokenizer;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.fa.PersianAnalyzer;
+import org.apache.lucene.analysis.miscellaneous.KeywordRepeatFilter;
+import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
+import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
+import org.apache.lucene.analysis.payloads.NumericPayloadTokenFilter;
+import org.apache.lucene.analysis.shingle.ShingleFilter;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.th.ThaiAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -111,6 +118,55 @@ class LinearAnalysisTest {
             analyzeText(
                 "{'tokenizer': 'classic'}", String.join(Character.toString(delimiter), items)))
         .containsSubsequence(items);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void wordDelimiterSplitsALongTokenInLinearTime() throws IOException {
+    String definition = "{'tokenizer': 'keyword', 'filter': 'word_delimiter_graph'}";
+
+    assertThat(analyzeText(definition, "1,".repeat(2_000_000))).hasSize(2_000_000);
+  }
+
+  @Test
+  void tokenSplitterKeepsTheTokensOfLucenesFilter() throws IOException {
+    String[] pieces = "wi|Fi|oak|42|7|-|,|'s| | |é".split("\\|", -1);
+    RandomGenerator random = new SplittableRandom(1);
+    for (int flags = 0; flags < 1024; flags++) {
+      int filterFlags = flags;
+      UnaryOperator<TokenStream> filter =
+          input -> new WordDelimiterGraphFilter(input, filterFlags, null);
+      try (Analyzer expected = createChain(filter);
+          Analyzer actual = createChain(input -> new TokenSplitter(input, filter))) {
+        for (int trial = 0; trial < 10; trial++) {
+          String text =
+              random
+                  .ints(random.nextInt(20), 0, pieces.length)
+                  .mapToObj(i -> pieces[i])
+                  .collect(Collectors.joining());
+
+          assertThat(describeTokens(actual, text))
+              .as("flags %d, text [%s]", flags, text)
+              .isEqualTo(describeTokens(expected, text));
+        }
+      }
+    }
+  }
+
+  /** Surrounds {@code filter} with filters that capture states and set other attributes. */
+  private static Analyzer createChain(UnaryOperator<TokenStream> filter) {
+    UnaryOperator<TokenStream> wrapper =
+        input ->
+            new NumericPayloadTokenFilter(
+                new SetKeywordMarkerFilter(
+                    filter.apply(new ShingleFilter(new KeywordRepeatFilter(input))),
+                    new CharArraySet(List.of("oak"), false)),
+                1,
+                "shingle");
+    return new AnalysisChain(
+        List.of(),
+        WhitespaceTokenizer::new,
+        List.of(new AnalysisChain.Filter(AnalysisChain.Effect.EXPANDING, wrapper)));
   }
 
   @Test
