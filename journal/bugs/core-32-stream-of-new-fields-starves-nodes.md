@@ -8,5 +8,11 @@ Found by a model tester, on real processes; see [its findings](../findings/last-
 - **Failed attempt.** After each change, a node delayed its next batch by that change's duration, at most 200 ms. A simulator test with a
   slower node then passed. On real processes on a busy machine, 2 of 6 runs still failed, with 218 and 2 of 990 writes; one run without
   the delay had 166. The tenth percentile of the latency rose from 0.04 s to 0.06–0.35 s. The attempt was discarded.
-- **Fix.** None. Nodes would have to take turns, or the metadata leader would have to map the documents; both need new messages.
-- **Test.** `writes/stream_of_new_fields_starves_nodes.py` is expected to fail.
+- **Fix.** From feature level 4, a node sends `AddDynamicFields` with the definition that it extended. If that is no longer current, the metadata
+  leader merges the two changes as JSON. A node loses only to a conflict: another type for one of its fields, changed settings, parameters of an
+  enclosing object or nested objects, or the limit of fields. It then maps its documents again, as before. [core-23](core-23-new-fields-on-many-shards.md)
+  rejected a merge because it would revert a user's change; with the base, only the added fields are copied.
+- **Rejected.** Mapping the documents on the metadata leader would run templates and build field types on its event loop.
+- **Test.** `DynamicFieldBatchTest.steadyStreamOfNewFieldsStarvesNoNode`, `ConcurrentFieldsTest`, and `writes/stream_of_new_fields_starves_nodes.py`.
+- **Cost.** The command holds the mappings twice. After a concurrent change, the metadata leader parses three versions of their JSON.
+- **Remainder.** Below level 4, and during a rollover, whose two generations must change together, nodes still compete by compare-and-set.

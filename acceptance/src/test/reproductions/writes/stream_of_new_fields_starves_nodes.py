@@ -20,9 +20,9 @@ def write_field(url: str, number: int) -> tuple[int, float]:
     return status, time.monotonic() - start
 
 
-def main() -> str | None:
-    with Cluster(3) as cluster, ThreadPoolExecutor(FIELD_COUNT) as pool:
-        url, futures = cluster.urls[0], []
+def stream_fields(url: str) -> str | None:
+    with ThreadPoolExecutor(FIELD_COUNT) as pool:
+        futures = []
         settings = {"number_of_shards": 1 if CONTROL else 8}
         send_checked(url, "PUT", "/listings", {"settings": settings})
         for number in range(300):
@@ -37,6 +37,11 @@ def main() -> str | None:
     if failures:
         return f"{failures.total()} of {FIELD_COUNT} writes failed, by status: {dict(failures)}"
     return None
+
+
+def main() -> str | None:
+    with Cluster(3) as cluster:
+        return stream_fields(cluster.urls[0])
 
 
 if __name__ == "__main__":

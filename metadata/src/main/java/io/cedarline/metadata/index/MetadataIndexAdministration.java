@@ -71,6 +71,7 @@ public final class MetadataIndexAdministration implements IndexAdministration {
     this.fenceWaiter = fenceWaiter;
     this.refresher = refresher;
     keyGuard = new UndatedKeyGuard(clock, metadata, router);
+    metadata.registerCommand(AddDynamicFields.class);
     metadata.registerCommand(CreateIndex.class);
     metadata.registerCommand(DeleteIndices.class);
     metadata.registerCommand(ReplaceDefinitions.class);

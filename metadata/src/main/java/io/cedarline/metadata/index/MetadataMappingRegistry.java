@@ -6,7 +6,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.group.MetadataClient;
+import io.cedarline.metadata.group.MetadataCommand;
 import io.cedarline.metadata.routing.Failures;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.shard.MappingRegistry;
@@ -138,11 +140,7 @@ public final class MetadataMappingRegistry implements MappingRegistry {
     if (known.size() < 2) {
       return Optional.empty();
     }
-    return Optional.of(known.getFirst())
-        .filter(
-            active ->
-                active.generation() == proposed.generation()
-                    && active.version() + 1 == proposed.version());
+    return Optional.of(known.getFirst()).filter(active -> precedes(active, proposed));
   }
 
   /**
@@ -184,9 +182,7 @@ public final class MetadataMappingRegistry implements MappingRegistry {
             base.settingsJson(),
             extended.getFirst().mappingsJson());
     return metadata
-        .submit(
-            new ReplaceDefinitions(extendGenerations(known, proposed, extended.getLast()), false),
-            selectTimeout())
+        .submit(createCommand(known, proposed, extended.getLast()), selectTimeout())
         .exceptionallyCompose(
             failure ->
                 Failures.hasType(failure, ReplaceDefinitions.OUTDATED)
@@ -199,6 +195,21 @@ public final class MetadataMappingRegistry implements MappingRegistry {
                         createError("generation " + proposed.generation() + " has ended"))
                     : storeBatch(batch),
             executor);
+  }
+
+  private MetadataCommand createCommand(
+      List<IndexDefinition> known, IndexDefinition proposed, IndexDefinition extendedOther) {
+    if (metadata.getState().featureLevel() >= FeatureLevel.FOURTH
+        && known.size() == 1
+        && precedes(known.getFirst(), proposed)) {
+      return new AddDynamicFields(known.getFirst(), proposed.mappingsJson());
+    }
+    return new ReplaceDefinitions(extendGenerations(known, proposed, extendedOther), false);
+  }
+
+  private static boolean precedes(IndexDefinition stored, IndexDefinition proposed) {
+    return stored.generation() == proposed.generation()
+        && stored.version() + 1 == proposed.version();
   }
 
   private Duration selectTimeout() {

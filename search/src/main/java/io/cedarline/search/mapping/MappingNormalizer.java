@@ -75,6 +75,10 @@ final class MappingNormalizer {
     return children.size() + children.valueStream().mapToInt(MappingNormalizer::countFields).sum();
   }
 
+  boolean exceedsFieldLimit() {
+    return fieldCount > settings.getTotalFieldsLimit();
+  }
+
   /** Merges a user's {@code mappings} object. */
   void mergeRoot(JsonNode mappings) {
     requireObject(mappings, "[mappings]");
