@@ -39,10 +39,25 @@ smaller indices, fuzzy terms and phrase prefixes.
 
 ## Small indices
 
-These options were compared by reading the code, and none was built. The bug stays open.
+These options were compared by reading the code, and the first was then run. The bug stays open.
 
 | Option | Objection |
 |---|---|
 | Epochs at any size, which `index.search.statistics.min_documents: 0` gives today | As a default, a new term would count as rare for up to a day, and a growing index would begin epochs so often that they would cause the same bug. |
 | Statistics of live documents | A merge would change no score. But scores would differ from OpenSearch's after every edit, and the exact length of a deleted document is in no file but the postings. Any write between the pages would still reorder them. |
 | Return the statistics with a page, and accept them back | No existing client sends them; a point in time already does this. |
+
+### Attempt: epochs at any size
+
+`experiments/small_index_epochs.py` compares the default with `min_documents: 0` on one node, in one run with pages of five hits.
+
+| Case | Default | Epochs at any size |
+|---|---|---|
+| Repeated hits, with a merge just after the load, as in the reproduction | 5 | 5 |
+| The same, 6 s after the load | 5 | 0 |
+| Repeated hits, with neither a write nor a merge between two pages after a load | 0 | 4 |
+| First-page hits with the rarest term (5 documents), after 100 documents with a new term were added to 505 | 5 | 0 |
+
+It ends one case and causes two, so the default stays. An epoch begins up to 5 s after a load, which is between the pages of a client that loads and then searches.
+Growth below a factor of 1.25 begins none, so a new frequent term outranks a rare one for up to a day. Beginning an epoch after every write should end the second
+defect, but would make the first more frequent; that was not run.

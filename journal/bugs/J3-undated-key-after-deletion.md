@@ -63,3 +63,17 @@ With it, `undated_key_writes_again_after_recreation.py` passes. But two of the f
 It was not adopted. The first write is deleted with its index, which had no consumer, so no index holds both; the harm is that a late retry can overwrite a later edit. A UUIDv7 key, which the official clients' hooks use, is refused.
 
 The index's first undated key can also still commit between the check and the fence. A scan after the fence would find it, but could then only refuse all undated keys of a live alias, as in the first attempt.
+
+## Third attempt: refuse the creation
+
+**Still open.** `experiments/refuse-creation-after-undated-keys.patch` builds the review's remedy for one node: each deletion scans the outcomes and marks the name,
+and the creation of a marked name gets a 409. The mark is in memory and never expires, and the scan precedes the fence. Neither affects these results.
+
+| Script | Without the patch | With it |
+|---|---|---|
+| `undated_key_writes_again_after_recreation.py` | Fails | Passes |
+| `experiments/recreate_index_with_undated_keys.py`: delete, create and write with a new key, ten times | No creation fails | 9 of 10 creations get a 409 |
+| `by_query_key_outlasts_recreated_index.py` | Not rerun | Its set-up gets a 409 |
+
+It was not adopted: a test suite with keys like the README's `edit-1` could create its index once in each retention. Refusing only the keys that the deleted index held
+would pass the second script, but not a suite with fixed keys, and needs those keys to be stored without their shards.

@@ -26,4 +26,5 @@ offset passes the page, for 30 s in each session. `UnreplicatedMarkerIT` gives t
 
 - **Cost.** While a partition is under-replicated and another producer's transaction is open in it, the relay writes one page for each such transaction.
   Readers with `read_committed` wait for it in any case.
-- **Remainder**, inferred. The metadata can also predate a reassignment that added the next leader, and list all former replicas as in sync.
+- **Remainder.** The metadata can also predate a reassignment that added the next leader, and list all former replicas as in sync.
+  The same test asserts that the check then passes wrongly, as an expected failure.

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -72,7 +73,7 @@ class UnreplicatedMarkerIT {
                 other::commitTransaction,
                 CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS));
         assertThat(
-                createWithStaleReplicaList(kafka, replicaAdmin)
+                createWithStaleReplicaList(kafka, replicaAdmin, 1, 2)
                     .findMissingMarkers(replicated, state))
             .isEmpty();
         commit.join();
@@ -86,6 +87,16 @@ class UnreplicatedMarkerIT {
           "the leader has the marker",
           () -> transactions.fetchOpenTransactions(List.of(PARTITION)).size() == 1);
 
+      // An expected failure: metadata from before the follower's assignment hides the missing
+      // marker.
+      try (Admin replicaAdmin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()))) {
+        assertThat(
+                createWithStaleReplicaList(kafka, replicaAdmin, 1)
+                    .findMissingMarkers(unreplicated, state))
+            .as("if K1 is fixed, expect the partition, and remove K1 from the known issues")
+            .isEmpty();
+      }
+
       assertThat(findUnconfirmedPartitions(transactions, unreplicated, state))
           .containsExactly(PARTITION);
 
@@ -94,7 +105,7 @@ class UnreplicatedMarkerIT {
         Future<?> check =
             executor.submit(
                 () ->
-                    createWithStaleReplicaList(kafka, replicaAdmin)
+                    createWithStaleReplicaList(kafka, replicaAdmin, 1, 2)
                         .findMissingMarkers(unreplicated, state));
         assertThatThrownBy(() -> check.get(2, TimeUnit.SECONDS), "the marker was confirmed")
             .isInstanceOf(TimeoutException.class);
@@ -103,13 +114,18 @@ class UnreplicatedMarkerIT {
     }
   }
 
-  /** Returns an instance whose metadata lists only the leader of the two replicas as in sync. */
+  /**
+   * Returns an instance whose metadata lists only the leader among {@code replicaIds} as in sync.
+   */
   private static OpenTransactions createWithStaleReplicaList(
-      KafkaConnection kafka, Admin replicaAdmin) {
+      KafkaConnection kafka, Admin replicaAdmin, int... replicaIds) {
     Node leader = new Node(1, "localhost", 0);
     TopicPartitionInfo partition =
         new TopicPartitionInfo(
-            0, leader, List.of(leader, new Node(2, "localhost", 0)), List.of(leader));
+            0,
+            leader,
+            IntStream.of(replicaIds).mapToObj(id -> new Node(id, "localhost", 0)).toList(),
+            List.of(leader));
     TopicDescription topic = new TopicDescription(PARTITION.topic(), false, List.of(partition));
     DescribeTopicsResult result =
         new DescribeTopicsResult(null, Map.of(topic.name(), KafkaFuture.completedFuture(topic))) {};
