@@ -21,6 +21,8 @@ from operations_support import (
 
 from cluster import CONTROL, run_reproduction
 
+RUNS_IN_CI = True
+
 EXECUTABLE = os.environ.get("BACKUP_EXECUTABLE", CURRENT_EXECUTABLE)
 backup_support.start_command = lambda *arguments: start_command(*arguments, executable=EXECUTABLE)
 

@@ -1,7 +1,7 @@
 """search-80 (S7, docs/upgrade.md): during a rolling upgrade from 0.4.0, old nodes score every
 percolator hit 1 and new nodes by its saved query, so pages repeat and skip saved searches.
 
---control leaves all nodes on 0.4.0. Run it from a checkout that has 39ab55aa.
+--control leaves all nodes on 0.4.0.
 """
 
 import os
