@@ -8,6 +8,4 @@ A model tester found it on real processes.
 - Cause: `PercolateQuery` uses `SavedQueryScorer` at every feature level, while 0.4.0 scores 1. A hit's score depends on the replica that answers. `min_score` is affected in the same way (not run).
 - Script: `upgrade/percolate_pages_differ_between_releases.py`
 - `VIOLATION: pages by from return 51 of 60 matches; pages by search_after return 50 of 60 matches`
-- Fix: Only an index with `analysis_version` 3 is scored, which needs level 4. A gate on the level was rejected: it would change the order and cost of existing alerts at the raise.
-- Test: `PercolatorTest.hitOfAnIndexThatAnEarlierReleaseCanHoldScoresOne`, which failed without the fix.
-- Cost: an earlier index scores 1 until a rollover.
+- Fix: the scoring was first limited to `analysis_version` 3, and then [undone](K16-percolator-scores.md). The script passes.

@@ -80,7 +80,7 @@ class DistributionIT {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             0,
             "/",
-            HttpHandlers.of(200, Headers.of(), "{}"));
+            HttpHandlers.of(200, Headers.of(), "{\"items\": {}}"));
     node.start();
     try {
       String script =

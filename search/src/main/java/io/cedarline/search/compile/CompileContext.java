@@ -7,8 +7,6 @@ import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.NestedPaths;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Function;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param level the path of the nested objects that the query is about, or {@link NestedPaths#ROOT}
  * @param isSavedQuery whether to refuse what a later mapping update would give another meaning
  * @param resolver null if fuzzy terms and phrase prefixes expand to the terms of {@code searcher}
- * @param sourceReader returns the source of a live document by its id; null outside the query phase
  */
 public record CompileContext(
     IndexSchema schema,
@@ -28,8 +25,7 @@ public record CompileContext(
     CompileBudget budget,
     String level,
     boolean isSavedQuery,
-    TermExpansion.@Nullable Resolver resolver,
-    @Nullable Function<String, byte[]> sourceReader) {
+    TermExpansion.@Nullable Resolver resolver) {
   /** A well-formed request that does not fit the index's mappings. */
   public static final ErrorType QUERY_SHARD = new ErrorType(400, "query_shard_exception");
 
@@ -44,29 +40,11 @@ public record CompileContext(
   /** Likewise, for a request that reserves the documents of {@code percolate} in {@code memory}. */
   public CompileContext(
       IndexSchema schema, IndexSearcher searcher, long nowMillis, MemoryReservation memory) {
-    this(
-        schema,
-        searcher,
-        nowMillis,
-        new CompileBudget(memory),
-        NestedPaths.ROOT,
-        false,
-        null,
-        null);
-  }
-
-  public CompileContext withSourceReader(Function<String, byte[]> reader) {
-    return new CompileContext(
-        schema, searcher, nowMillis, budget, level, isSavedQuery, resolver, reader);
-  }
-
-  public byte[] readSource(String id) {
-    return Objects.requireNonNull(sourceReader, "sourceReader").apply(id);
+    this(schema, searcher, nowMillis, new CompileBudget(memory), NestedPaths.ROOT, false, null);
   }
 
   public CompileContext enterSavedQuery() {
-    return new CompileContext(
-        schema, searcher, nowMillis, budget, level, true, resolver, sourceReader);
+    return new CompileContext(schema, searcher, nowMillis, budget, level, true, resolver);
   }
 
   public void rejectInSavedQuery(String feature) {
@@ -77,7 +55,7 @@ public record CompileContext(
 
   public CompileContext withLevel(String newLevel) {
     return new CompileContext(
-        schema, searcher, nowMillis, budget, newLevel, isSavedQuery, resolver, sourceReader);
+        schema, searcher, nowMillis, budget, newLevel, isSavedQuery, resolver);
   }
 
   /**
@@ -91,8 +69,7 @@ public record CompileContext(
         budget.createEmptyBudget(),
         level,
         isSavedQuery,
-        pinnedTerms,
-        sourceReader);
+        pinnedTerms);
   }
 
   /**

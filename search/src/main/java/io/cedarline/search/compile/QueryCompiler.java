@@ -177,8 +177,7 @@ public final class QueryCompiler {
           false;
       case QueryNode.Knn _, QueryNode.Hybrid _, QueryNode.LocalKnn _, QueryNode.ScoredIds _ ->
           false;
-      case QueryNode.Regexp _, QueryNode.CollapseGroup _ -> true;
-      case QueryNode.Percolate _ -> false;
+      case QueryNode.Regexp _, QueryNode.CollapseGroup _, QueryNode.Percolate _ -> true;
       case QueryNode.Fuzzy _, QueryNode.MultiMatch _, QueryNode.SimpleQueryString _ -> false;
     };
   }

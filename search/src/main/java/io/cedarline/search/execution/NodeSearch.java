@@ -1,6 +1,5 @@
 package io.cedarline.search.execution;
 
-import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.common.runtime.NodeCounter;
 import io.cedarline.common.runtime.NodeCounters;
@@ -152,19 +151,13 @@ final class NodeSearch implements AutoCloseable {
     List<CompileContext> shardContexts = new ArrayList<>();
     for (SearchTarget target : targets) {
       shardContexts.add(
-          createContext(
-              createSearcher(retainView(view.openShard(target.toShardReader()))), List.of(target)));
+          createContext(createSearcher(retainView(view.openShard(target.toShardReader())))));
     }
     IndexSearcher searcher = new PerShardSearcher(view.getReader(), epoch, shardContexts, memory);
     Evaluator evaluator = LuceneEvaluator.create(searcher, timeout, memory);
     Aggregated aggregated =
         new SearchExecution(
-                request,
-                targets,
-                view.getUnion(),
-                createContext(searcher, targets),
-                evaluator,
-                memory)
+                request, targets, view.getUnion(), createContext(searcher), evaluator, memory)
             .aggregateMatches(aggregations);
     results.addAggregations(aggregated, evaluator.hasTimedOut());
     if (usesResidentData) {
@@ -196,12 +189,7 @@ final class NodeSearch implements AutoCloseable {
                 batches, lucene, schema, usesSummaries ? resources.aggregationCache : null);
     QueryResult result =
         new SearchExecution(
-                search,
-                targets,
-                view.getUnion(),
-                createContext(searcher, targets),
-                evaluator,
-                memory)
+                search, targets, view.getUnion(), createContext(searcher), evaluator, memory)
             .search(includesAggregations);
     if (batches != null) {
       fallbackCause = batches.getFallbackCause().orElse(fallbackCause);
@@ -246,20 +234,6 @@ final class NodeSearch implements AutoCloseable {
 
   private CompileContext createContext(IndexSearcher searcher) {
     return new CompileContext(schema, searcher, request.nowMillis(), memory);
-  }
-
-  private CompileContext createContext(IndexSearcher searcher, List<SearchTarget> targets) {
-    return createContext(searcher).withSourceReader(id -> readSource(targets, id));
-  }
-
-  private static byte[] readSource(List<SearchTarget> targets, String id) {
-    long hash = RoutingHash.compute(id);
-    return targets.stream()
-        .filter(target -> target.range().contains(hash))
-        .findFirst()
-        .orElseThrow()
-        .sourceReader()
-        .apply(id);
   }
 
   private ResidentView openUnion(List<ShardReader> shards) throws IOException {

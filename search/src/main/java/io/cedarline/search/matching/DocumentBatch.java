@@ -3,13 +3,11 @@ package io.cedarline.search.matching;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.search.compile.CompileContext;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +55,6 @@ public final class DocumentBatch {
         slots.set(slot);
       }
     }
-  }
-
-  /** Returns a searcher of one index of all documents. */
-  IndexSearcher getSearcher() throws IOException {
-    return verifier.getBatchSearcher();
   }
 
   FixedBitSet createAllSlots() {

@@ -3,7 +3,6 @@ package io.cedarline.search.matching;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.runtime.Cancellation;
 import io.cedarline.search.compile.CompileContext;
-import io.cedarline.search.compile.DeterministicSearcher;
 import io.cedarline.search.index.SearchCodec;
 import io.cedarline.search.mapping.MetadataFields;
 import io.cedarline.search.query.QueryNode;
@@ -13,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
@@ -27,7 +25,6 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a {@link Condition} cannot, such as phrases and patterns, by searching an index of
@@ -44,7 +41,6 @@ final class LuceneVerifier {
   private final AnalyzedDocument[] documents;
   private final Map<Integer, IndexSearcher> searchersBySlot = new HashMap<>();
   private final FuzzyCandidates fuzzyCandidates;
-  private @Nullable IndexSearcher batchSearcher;
 
   LuceneVerifier(CompileContext context, List<ObjectNode> sources, AnalyzedDocument[] documents) {
     this.context = context;
@@ -78,30 +74,16 @@ final class LuceneVerifier {
   private IndexSearcher getSearcher(int slot) throws IOException {
     IndexSearcher searcher = searchersBySlot.get(slot);
     if (searcher == null) {
-      context.budget().addPercolatedBytes(BYTES_PER_INDEX + estimateIndexBytes(documents[slot]));
-      searcher = new SlotSearcher(indexSources(List.of(sources.get(slot))));
+      context.budget().addPercolatedBytes(estimateIndexBytes(documents[slot]));
+      searcher = new SlotSearcher(indexSource(sources.get(slot)));
       searcher.setQueryCache(null);
       searchersBySlot.put(slot, searcher);
     }
     return searcher;
   }
 
-  /** Scores take their term statistics from all documents, as in OpenSearch. */
-  IndexSearcher getBatchSearcher() throws IOException {
-    if (batchSearcher == null) {
-      context
-          .budget()
-          .addPercolatedBytes(
-              BYTES_PER_INDEX
-                  + Stream.of(documents).mapToLong(LuceneVerifier::estimateIndexBytes).sum());
-      batchSearcher = new DeterministicSearcher(indexSources(sources), null);
-      batchSearcher.setQueryCache(null);
-    }
-    return batchSearcher;
-  }
-
   private static long estimateIndexBytes(AnalyzedDocument document) {
-    long byteCount = 2L * document.getBytes().length;
+    long byteCount = BYTES_PER_INDEX + 2L * document.getBytes().length;
     for (String field : document.getFields()) {
       byteCount += BYTES_PER_FIELD;
       for (var terms = document.iterateTerms(field); terms.advance(); ) {
@@ -112,27 +94,22 @@ final class LuceneVerifier {
   }
 
   /** The result holds only heap, and so need not be closed. */
-  private IndexReader indexSources(List<ObjectNode> indexedSources) throws IOException {
+  private IndexReader indexSource(ObjectNode source) throws IOException {
+    List<List<IndexableField>> block = context.schema().createLuceneDocuments(source);
     // Text fields bring their own analyzers.
     Analyzer analyzer = context.schema().getAnalyzer("keyword");
-    if (indexedSources.size() == 1 && context.schema().getNestedPaths().isEmpty()) {
-      List<List<IndexableField>> block =
-          context.schema().createLuceneDocuments(indexedSources.getFirst());
+    if (context.schema().getNestedPaths().isEmpty()) {
       return MemoryIndex.fromDocument(block.getLast(), analyzer).createSearcher().getIndexReader();
     }
+    // The sequence number marks a root.
+    block.getLast().add(new NumericDocValuesField(MetadataFields.SEQ_NO, 0));
     IndexWriterConfig config =
         new IndexWriterConfig(analyzer)
             .setCodec(new SearchCodec())
             .setMergeScheduler(NoMergeScheduler.INSTANCE)
             .setUseCompoundFile(false);
     try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
-      for (ObjectNode source : indexedSources) {
-        Cancellation.throwIfCancelled();
-        List<List<IndexableField>> block = context.schema().createLuceneDocuments(source);
-        // The sequence number marks a root.
-        block.getLast().add(new NumericDocValuesField(MetadataFields.SEQ_NO, 0));
-        writer.addDocuments(block);
-      }
+      writer.addDocuments(block);
       return DirectoryReader.open(writer);
     }
   }

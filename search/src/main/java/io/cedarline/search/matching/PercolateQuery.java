@@ -1,6 +1,7 @@
 package io.cedarline.search.matching;
 
 import io.cedarline.common.runtime.Cancellation;
+import io.cedarline.search.compile.CompileBudget;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.mapping.FieldType;
 import io.cedarline.search.mapping.NestedPaths;
@@ -33,8 +34,8 @@ import org.apache.lucene.util.DocIdSetBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Matches the saved queries that match any document of a batch. The searching thread owns an
- * instance.
+ * Matches, with a constant score, the saved queries that match any document of a batch. The
+ * searching thread owns an instance.
  */
 public final class PercolateQuery extends Query {
   private final String field;
@@ -43,12 +44,12 @@ public final class PercolateQuery extends Query {
   /** The passes of a search share the matches of a segment. */
   private final Map<IndexReader.CacheKey, DocIdSet> matchesBySegment = new HashMap<>();
 
-  private final CompileContext context;
+  private final CompileBudget budget;
 
   private PercolateQuery(CompileContext context, QueryNode.Percolate node) {
     field = node.field();
     batch = new DocumentBatch(context, node.documents());
-    this.context = context;
+    budget = context.budget();
   }
 
   public static Query compileQuery(CompileContext context, QueryNode.Percolate node) {
@@ -114,14 +115,8 @@ public final class PercolateQuery extends Query {
         DocIdSet matches = matchesBySegment.get(key);
         if (matches == null) {
           matches = findMatches(leaf.reader());
-          context.budget().addPercolatedBytes(matches.ramBytesUsed());
+          budget.addPercolatedBytes(matches.ramBytesUsed());
           matchesBySegment.put(key, matches);
-        }
-        // An index of an earlier version can have replicas on a release that scores 1.
-        if (scoreMode.needsScores() && context.schema().getSettings().getAnalysisVersion() >= 3) {
-          return new DefaultScorerSupplier(
-              new SavedQueryScorer(
-                  context, field, batch, leaf.reader(), matches.iterator(), boost));
         }
         return ConstantScoreScorerSupplier.fromIterator(
             matches.iterator(), score(), scoreMode, leaf.reader().maxDoc());

@@ -9,6 +9,7 @@ import com.sun.management.ThreadMXBean;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.search.TestMemory;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.MappedSource;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexReader;
 import org.junit.jupiter.api.Test;
@@ -170,54 +170,22 @@ class PercolatorTest {
                 .formatted(clauses.get(), clauses.get()));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void hitHasTheBestScoreOfItsQueryAmongTheDocuments(int documentCount) {
-    List<String> sources =
-        List.of("{'title':'brass lamp lamp','price':5}", "{'title':'lamp'}", "{'title':'oak desk'}")
-            .subList(0, documentCount);
-    List<String> savedQueries =
-        List.of(
-            "{'match':{'title':'lamp'}}",
-            "{'match':{'title':{'query':'brass lamp','boost':3}}}",
-            "{'match_phrase':{'title':'brass lamp'}}",
-            "{'constant_score':{'filter':{'term':{'price':5}},'boost':7}}");
-    IndexSchema schema =
-        TestSchemas.createSchema("{\"index.analysis_version\":\"3\"}", MAPPINGS.formatted(""));
-    try (TestShards queries = new TestShards(directory.resolve("queries"), schema, 2);
-        TestShards documents = new TestShards(directory.resolve("documents"), SCHEMA, 1)) {
-      sources.forEach(source -> documents.upsert(source, TestSchemas.parseJson(source)));
-      documents.refresh();
-      Map<String, Float> expected = new HashMap<>();
-      for (String query : savedQueries) {
-        queries.upsert(query, TestSchemas.parseJson("{'saved':%s}".formatted(query)));
-        expected.put(query, documents.search("{'query':%s}".formatted(query)).maxScore());
-      }
-      String failing = "{'function_score':{'field_value_factor':{'field':'listed'}}}";
-      queries.upsert(failing, TestSchemas.parseJson("{'saved':%s}".formatted(failing)));
-      expected.put(failing, 0f);
-      queries.refresh();
-
-      List<Hit> hits =
-          queries
-              .search("{'query':{'percolate':{'field':'saved','documents':%s}}}".formatted(sources))
-              .hits();
-
-      assertThat(hits.stream().collect(Collectors.toMap(Hit::id, Hit::score))).isEqualTo(expected);
-    }
-  }
-
   @Test
-  void hitOfAnIndexThatAnEarlierReleaseCanHoldScoresOne() {
+  @KnownIssue(id = "K16", message = "the score of the hit")
+  void hitHasTheScoreOfItsSavedQuery() {
     try (TestShards queries = new TestShards(directory, SCHEMA, 1)) {
-      queries.upsert("a", TestSchemas.parseJson("{'saved':{'match':{'title':'lamp'}}}"));
+      queries.upsert(
+          "a",
+          TestSchemas.parseJson(
+              "{'saved':{'constant_score':{'filter':{'term':{'price':5}},'boost':7}}}"));
       queries.refresh();
 
       assertThat(
               queries
-                  .search("{'query':{'percolate':{'field':'saved','document':{'title':'lamp'}}}}")
+                  .search("{'query':{'percolate':{'field':'saved','document':{'price':5}}}}")
                   .maxScore())
-          .isEqualTo(1f);
+          .as("the score of the hit")
+          .isEqualTo(7f);
     }
   }
 

@@ -20,9 +20,7 @@ import io.cedarline.search.statistics.StatisticsEpoch;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The Lucene indices of the shards of one index. */
@@ -36,7 +34,6 @@ final class TestShards implements AutoCloseable {
   private final NodeCounters counters = new NodeCounters();
   private final SearchExecutor executor;
   private final LuceneSearchIndexStore store;
-  private final Map<String, byte[]> sources = new HashMap<>();
   private long sequence;
   @Nullable StatisticsEpoch epoch;
 
@@ -63,8 +60,7 @@ final class TestShards implements AutoCloseable {
   }
 
   void upsert(String id, ObjectNode source) {
-    sources.put(id, Json.toBytes(source));
-    findIndex(id).upsert(schema, id, RoutingHash.compute(id), sequence++, 1, sources.get(id));
+    findIndex(id).upsert(schema, id, RoutingHash.compute(id), sequence++, 1, Json.toBytes(source));
   }
 
   void delete(String id) {
@@ -101,8 +97,7 @@ final class TestShards implements AutoCloseable {
 
   List<SearchTarget> getTargets() {
     return readers.stream()
-        .map(
-            reader -> new SearchTarget(reader.getLuceneReader(), HashRange.ALL, null, sources::get))
+        .map(reader -> new SearchTarget(reader.getLuceneReader(), null))
         .toList();
   }
 
