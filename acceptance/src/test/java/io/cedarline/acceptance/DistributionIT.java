@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -80,7 +81,11 @@ class DistributionIT {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             0,
             "/",
-            HttpHandlers.of(200, Headers.of(), "{\"items\": {}}"));
+            HttpHandlers.of(
+                200,
+                Headers.of(),
+                "{\"items\":{\"settings\":{\"index\":{\"uuid\":\"%s\"}}}}"
+                    .formatted(new UUID(0, 1))));
     node.start();
     try {
       String script =
