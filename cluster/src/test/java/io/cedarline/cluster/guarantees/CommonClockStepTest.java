@@ -161,6 +161,28 @@ class CommonClockStepTest {
   }
 
   @Test
+  void backwardStepBeforeTheFirstMajorityCausesNoJump() {
+    SimulatedNode slowNode = cluster.getNode(2);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    slowNode.start();
+    cluster.runFor(Duration.ofSeconds(2));
+    stepClocks(List.of(slowNode), STEP.negated());
+    cluster.runFor(Duration.ofSeconds(2));
+    // The other nodes ask for jumps only after the majority has overruled the slow clock.
+    cluster.getNetwork().setDropFilter(packet -> packet.rpcName().equals("shard.read_clock_jump"));
+    cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
+    cluster.awaitAllNodes();
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(10));
+    stepClocks(List.of(slowNode), STEP);
+    saveDocuments("past", Duration.ofHours(-1));
+
+    assertThat(countDocumentsLater("past")).isZero();
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
   void correctionOfOneSlowClockDoesNotSpreadToAStartingNode() {
     SimulatedNode slowNode = cluster.getNode(1);
     slowNode.kill();

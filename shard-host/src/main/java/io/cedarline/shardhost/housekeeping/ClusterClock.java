@@ -58,7 +58,7 @@ public final class ClusterClock implements Clock {
   private volatile CompletableFuture<Void> stepComparison = CompletableFuture.completedFuture(null);
   private volatile OptionalLong maxUndisputedOrigin = OptionalLong.empty();
   private volatile OptionalLong lastAgreedOrigin = OptionalLong.empty();
-  private volatile boolean hasEverStepped;
+  private volatile boolean hasSteppedForward;
   private @Nullable Comparison comparison;
   private boolean isConfirmed;
   private boolean isOverruled;
@@ -143,9 +143,9 @@ public final class ClusterClock implements Clock {
     return comparison == null ? CompletableFuture.completedFuture(null) : comparison.completion;
   }
 
-  /** Returns whether this process has seen a step of its wall clock. */
-  boolean hasEverStepped() {
-    return hasEverStepped;
+  /** Returns whether this process has seen a forward step of its wall clock. */
+  boolean hasSteppedForward() {
+    return hasSteppedForward;
   }
 
   @Override
@@ -210,8 +210,8 @@ public final class ClusterClock implements Clock {
         !hasStepped
             && isWithinTolerance(wallOrigin, comparedOrigin)
             && getMonotonicMillis() - comparedMillis < COMPARISON_INTERVAL.toMillis();
-    if (hasStepped) {
-      hasEverStepped = true;
+    if (hasStepped && wallOrigin > former.wallOrigin) {
+      hasSteppedForward = true;
     }
     boolean isDue = isForced || (!isConfirmed && getMonotonicMillis() >= retryMillis);
     if (!hasStepped && (!isDue || comparison != null)) {

@@ -117,9 +117,9 @@ public final class ConfirmedClock {
     wasCompared = clock.hasEverAgreed();
     long origin = readOrigin();
     int nodeCount = clock.listNodes().size();
-    // A clock that was slow at the start is overruled by the first majority, which is no jump.
+    // The first majority overrules a clock that started slow or stepped back, which is no jump.
     boolean acceptsChange =
-        nodeCount == 0 || (isStarting && !reading.hasJump() && !clock.hasEverStepped());
+        nodeCount == 0 || (isStarting && !reading.hasJump() && !clock.hasSteppedForward());
     if (acceptsChange && origin - reading.origin > ClusterClock.TOLERANCE_MILLIS) {
       acceptedAdvanceCount++;
     }
