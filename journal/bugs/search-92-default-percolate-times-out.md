@@ -1,6 +1,6 @@
 # search-92: the default `percolate` request times out where 0.4.0 answers
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+Fixed by undoing the scores of percolator hits (a643548b), so K16 is open again. A model tester found it on real processes.
 
 - Severity: medium-low (refused request; holds a search thread for 30 s). Caused by 39ab55aa. The manual names the cost and the workaround
   (a filter or a sort), but an unchanged client fails after the upgrade. The result depends on the machine's speed (load average 40 to 60 here).
