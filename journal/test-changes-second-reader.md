@@ -137,7 +137,7 @@ The other files only gained tests. A script that left `expected-failures.txt` mu
 ### Later commits, up to eab2449d
 
 `PercolatorTest` is less strict than at fd5e8faf, because the fix of K16 was undone (search-92). Its two tests of scores are replaced by one expected failure with a
-`constant_score` query, and `TestShards` is as at 5b848c44. Both tests came with that fix, so nothing of 5b848c44 is lost. A new fix should restore them from 39ab55aa.
+`constant_score` query, and `TestShards` is as at 5b848c44. Both tests came with that fix and its repair, so nothing of 5b848c44 is lost. A new fix should restore them from 262939b5.
 
 The others are as strict. The mock of `DistributionIT` describes its index, and the assertions are the same. `UnreplicatedMarkerIT` gains a check that asserts the remainder of K1,
 marked as an expected failure. `stream_of_new_fields_starves_nodes.py` has the same workload in a function of its own, and must now pass.
