@@ -1,10 +1,11 @@
-# clients-232: a resumed load of 0.4.0 changes its reading in the middle of the file
+# clients-232: a resumed load of 0.4.0 changed its reading in the middle of the file
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+A model tester found it on real processes. No release has it.
 
-- Severity: medium-low (mixed values in one column, exit code 0, no warning). The first two cases are also at 5b848c44. The third is new with **9d461be3**, whose documentation promises the opposite; 5b848c44 refused it before writing.
-- Promise: docs/load.md#loads-by-release-040, C8.
-- Trigger: 0.4.0 began a load with `--date-format` for a field that has a `format`, or `--decimal-separator` for a `rank_feature`. It ignored both (connectors-8 and 9). This build resumes it.
-- Cause: `Column` applies these options to the remaining rows, and nothing reports that the earlier ones differ. With a pattern for the whole file, `createDateParser` continues after `reportAmbiguity` with a parser that rejects each contradicting cell, not with the reading of 0.4.0.
-- Script: `load/upgraded_load_changes_its_reading.py`
-- `VIOLATION: column-pattern: exit code 0, 50 equal cells give {'01/02/2024': 30, '02/01/2024': 20}; separator: exit code 0, 50 equal cells give {1500: 20, '1.500': 30}; file-pattern: exit code 3, 50 equal cells give {'01/02/2024': 30}`
+- **Symptom.** Fifty equal cells gave 30 documents with `01/02/2024` and 20 with `02/01/2024`, with exit code 0.
+- **Cause.** Release 0.4.0 ignored `--date-format` for a field with a `format`, and decimal separators for a `rank_feature` (connectors-8 and 9). Their fixes changed the bytes of rows,
+  but not the digest that promises equal bytes, so a load's record did not say which conversion it had.
+- **Fix.** The digest covers the names of such columns, if a file has any. A load with the earlier digest passes them unconverted, and warns. So does a restart that only creates its missing documents.
+- **Rejected.** Refusing the resumption and advising `--restart`, which doubles the events of the saved rows (clients-202).
+- **Test.** `LoadMappingsTest.onlyALoadOfAnEarlierReleaseIgnoresAnOption` uses a new method, so it cannot run without the fix. The script is `load/upgraded_load_changes_its_reading.py`.
+- **Cost.** The remaining rows keep the misreading of 0.4.0. The loader of 0.4.0 refuses to resume such a load of this release, instead of changing its reading.

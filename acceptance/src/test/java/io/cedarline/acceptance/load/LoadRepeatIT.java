@@ -445,6 +445,26 @@ class LoadRepeatIT {
     assertThat(feed.readAvailableEvents()).hasSize(ROW_COUNT + 1);
   }
 
+  @Test
+  void aRejectedRowThatAnEarlierReleaseSavedInTheResumedBatchNamesItsDocument() throws IOException {
+    writeFile("size~" + formatRows("%d~").replace("~12~", "~twelve~"));
+    String other = createName();
+    loads.createIndex(other, "{'properties': {'size': {'type': 'keyword'}}}");
+    assertExit(loads.runLoad(file, other), 0, "17 written");
+    String id =
+        loads
+            .sendRequest("POST", "/" + other + "/_search", "{'query':{'term':{'size':'twelve'}}}")
+            .at("/hits/hits/0/_id")
+            .asText();
+    interruptLoad();
+    loads.sendRequest("PUT", "/" + index + "/_doc/" + id, "{'size':12}");
+
+    Result result = runLoad();
+
+    assertExit(result, 3, "Its document [" + id + "] keeps the values");
+    assertThat(result.output()).doesNotContain("The rejected rows are in");
+  }
+
   @ParameterizedTest
   @CsvSource({"_id, --skip-lines=0", "code, --id-field=code"})
   void anUnfinishedFileWithIdsBlocksNoFileWithoutIds(String idColumn, String option)

@@ -68,6 +68,32 @@ final class Column {
     }
   }
 
+  private Column(String field, ValueParser parser, String expectation) {
+    this.field = field;
+    this.parser = parser;
+    this.expectation = expectation;
+    geoPoint = null;
+    isNumeric = false;
+    isInteger = false;
+  }
+
+  /**
+   * Returns a column that ignores the options and leaves parsing to the field, as release 0.4.0 did
+   * for a {@code rank_feature} and for a date with a format.
+   */
+  static Column createUnconverted(ColumnTypes.Field target) {
+    return target.format() == null
+        ? new Column(target.name(), TextNode::valueOf, "text")
+        : new Column(
+            target.name(),
+            createDateFilter(new FieldDateFormat(target.format())),
+            "a date in the field's format [" + target.format() + "]");
+  }
+
+  private static ValueParser createDateFilter(FieldDateFormat format) {
+    return text -> format.misreadsCell(text) ? null : TextNode.valueOf(text);
+  }
+
   static boolean isNumeric(String type) {
     return INTEGER_TYPES.contains(type) || DECIMAL_TYPES.contains(type);
   }
@@ -96,7 +122,7 @@ final class Column {
       ColumnTypes.Field target, ColumnProfile profile, InputOptions options) {
     FieldDateFormat format = new FieldDateFormat(target.format());
     DateProfile dates = profile.getDates();
-    ValueParser fieldParser = text -> format.misreadsCell(text) ? null : TextNode.valueOf(text);
+    ValueParser fieldParser = createDateFilter(format);
     if (!dates.hasColumnPattern() && !dates.matchesCustomStyle()) {
       return fieldParser;
     }

@@ -133,6 +133,38 @@ final class CsvColumns {
     return new ColumnTypes(usedFields, List.of(fields, formerlyUsedFields));
   }
 
+  /** Returns the fields, by column index, whose cells release 0.4.0 could give other values. */
+  private Map<Integer, ColumnTypes.Field> findReinterpretedFields(FieldMappings mappings) {
+    Map<Integer, ColumnTypes.Field> fields = findFields(mappings, _ -> {});
+    fields
+        .entrySet()
+        .removeIf(
+            entry -> !isReinterpreted(entry.getValue(), profiles.get(entry.getKey()), mappings));
+    return fields;
+  }
+
+  private boolean isReinterpreted(
+      ColumnTypes.Field field, ColumnProfile profile, FieldMappings mappings) {
+    if (field.format() != null) {
+      return profile.getDates().hasColumnPattern() || profile.getDates().matchesCustomStyle();
+    }
+    return "rank_feature".equals(mappings.findType(field.name()))
+        && (fileStyle == NumberStyle.COMMA
+            || profile.hasDeclaredNumberStyle()
+            || profile.hasComma());
+  }
+
+  /** See {@link RowSource#listReinterpretedColumns}. */
+  List<String> listReinterpretedColumns(FieldMappings mappings) {
+    return findReinterpretedFields(mappings).keySet().stream().map(header.values()::get).toList();
+  }
+
+  /** See {@link RowSource#useFormerConversion}. */
+  void useFormerConversion(FieldMappings mappings) {
+    findReinterpretedFields(mappings)
+        .forEach((i, field) -> columns.put(i, Column.createUnconverted(field)));
+  }
+
   /** See {@link RowSource#resolveFields}. */
   Map<String, ObjectNode> resolveFields(FieldMappings mappings, Consumer<String> warnings) {
     Map<Integer, ColumnTypes.Field> fields = findFields(mappings, warnings);

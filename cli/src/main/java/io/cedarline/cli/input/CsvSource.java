@@ -221,6 +221,16 @@ final class CsvSource implements RowSource {
   }
 
   @Override
+  public List<String> listReinterpretedColumns(FieldMappings mappings) {
+    return columns.listReinterpretedColumns(mappings);
+  }
+
+  @Override
+  public void useFormerConversion(FieldMappings mappings) {
+    columns.useFormerConversion(mappings);
+  }
+
+  @Override
   public String describeSubsetOptions(FieldMappings mappings) {
     List<String> arguments = new ArrayList<>(columns.listInferredOptions(mappings));
     if (subsetNeedsStrictQuotes) {

@@ -2,6 +2,7 @@ package io.cedarline.cli.input;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -22,6 +23,17 @@ public interface RowSource {
    * {@code mappings} does not change. Any thread may call it.
    */
   ColumnTypes findColumnTypes(FieldMappings mappings);
+
+  /** Returns the columns whose dates or numbers release 0.4.0 passed to the field unconverted. */
+  default List<String> listReinterpretedColumns(FieldMappings mappings) {
+    return List.of();
+  }
+
+  /**
+   * Makes {@link #readRows} pass the {@linkplain #listReinterpretedColumns reinterpreted columns}
+   * as release 0.4.0 did. It follows {@link #resolveFields}.
+   */
+  default void useFormerConversion(FieldMappings mappings) {}
 
   /** Returns whether some row {@linkplain Row.Write#needsId needs an id}. */
   boolean needsIds();

@@ -81,7 +81,7 @@ final class BatchWriter {
               .formatted(batch.describeLines()));
     }
     sender.checkIndex();
-    finishBatch(batch, results);
+    finishBatch(batch, results, isResumed);
   }
 
   /** Unlike the batch's keys, a row's own key need not be refused once it is forgotten. */
@@ -116,11 +116,12 @@ final class BatchWriter {
     store.writeCheckpoint(checkpoint);
   }
 
-  private void finishBatch(Batch batch, List<BulkSender.Result> results) throws IOException {
+  private void finishBatch(Batch batch, List<BulkSender.Result> results, boolean isResumed)
+      throws IOException {
     List<Rejection> rejections = new ArrayList<>(batch.getRejections());
     results.forEach(result -> rejections.addAll(result.rejections()));
     rejections.sort(Comparator.comparingLong(Rejection::rowNumber));
-    List<Rejection> correctableRows = reportRejections(rejections);
+    List<Rejection> correctableRows = reportRejections(rejections, isResumed);
     long writtenCount = results.stream().mapToLong(BulkSender.Result::writtenCount).sum();
     long unchangedCount =
         batch.getLoadedRowCount()
@@ -135,14 +136,18 @@ final class BatchWriter {
 
   /**
    * Returns the rows for the file of rejected rows. It omits each whose derived id has a document
-   * from an earlier load, because the corrected row would become a second one.
+   * from an earlier load, because the corrected row would become a second one. If {@code
+   * isResumed}, an earlier release may have saved a row that this one rejects.
    */
-  private List<Rejection> reportRejections(List<Rejection> rejections) throws IOException {
+  private List<Rejection> reportRejections(List<Rejection> rejections, boolean isResumed)
+      throws IOException {
     DerivedIds derivedIds = new DerivedIds(checkpoint.getRecord().sha256());
     List<String> ids =
         rejections.stream().map(row -> derivedIds.deriveId(row.rowNumber(), row.text())).toList();
     Set<String> existingIds =
-        checkpoint.state().isRestart() ? index.findExistingIds(ids) : Set.of();
+        checkpoint.state().isRestart() || (isResumed && !hasOnlyOwnIds)
+            ? index.findExistingIds(ids)
+            : Set.of();
     List<Rejection> correctableRows = new ArrayList<>();
     for (int i = 0; i < rejections.size(); i++) {
       Rejection row = rejections.get(i);

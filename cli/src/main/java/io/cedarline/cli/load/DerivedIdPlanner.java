@@ -112,7 +112,7 @@ record DerivedIdPlanner(
     // A restart that only creates the missing documents keeps the reading of the others.
     LoadRecord record =
         replaced != null && !replacesRows
-            ? request.createUncheckedRecord(false)
+            ? request.createSuccessorRecord(replaced)
             : request.createRecord(replacesRows);
     long documentCount = index.countDocuments();
     if (replaced == null && documentCount > 0) {

@@ -132,6 +132,10 @@ public final class LoadCommand implements Callable<Integer> {
       } else {
         addNewFields(request);
         ambiguities.reportWarning(this::printWarning);
+        request
+            .mappings()
+            .get()
+            .selectConversion(checkpoint.getRecord().mappingsDigest(), this::printWarning);
         BulkSender sender =
             new BulkSender(
                 new CedarlineClient(client, retryPolicy),

@@ -31,6 +31,7 @@ final class LoadMappings {
   private final RowSource source;
   private final Map<String, ObjectNode> newFields;
   private final ColumnTypes types;
+  private final List<String> reinterpretedColumns;
 
   /**
    * Prepares {@code source} for reading rows, or throws if the user must map a field first. It
@@ -49,11 +50,32 @@ final class LoadMappings {
     newFields = source.resolveFields(description.mappings(), pendingWarnings::add);
     pendingWarnings.forEach(warnings);
     types = source.findColumnTypes(description.mappings());
+    reinterpretedColumns = source.listReinterpretedColumns(description.mappings());
   }
 
   /** Runs with equal digests make the same bytes of each row. */
   String getDigest() {
-    return computeDigest(types.fields());
+    String digest = computeDigest(types.fields());
+    return reinterpretedColumns.isEmpty()
+        ? digest
+        : DigestUtils.sha256Hex(digest + reinterpretedColumns);
+  }
+
+  /** Returns whether a load whose {@code digest} matches has converted some column differently. */
+  boolean hasFormerConversion(String digest) {
+    return !reinterpretedColumns.isEmpty() && !digest.equals(getDigest());
+  }
+
+  /** Converts rows as the load with the matching {@code digest} did. It precedes the first row. */
+  void selectConversion(String digest, Consumer<String> warnings) {
+    if (hasFormerConversion(digest)) {
+      source.useFormerConversion(description.mappings());
+      warnings.accept(
+          ("an earlier release began this load, and applied neither --date-format nor a decimal"
+                  + " separator to the columns %s. The remaining rows keep that reading. To convert"
+                  + " those columns, load the file into a new index.")
+              .formatted(reinterpretedColumns));
+    }
   }
 
   /** Also accepts a digest of release 0.3.0 or 0.4.0. */

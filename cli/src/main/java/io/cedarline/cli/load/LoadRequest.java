@@ -26,18 +26,28 @@ record LoadRequest(
   /** Returns the record of a new load. Throws if the file is ambiguous. */
   LoadRecord createRecord(boolean replacesRows) {
     // Resolving the mappings reports the ambiguous values.
-    LoadRecord record = createUncheckedRecord(replacesRows);
+    LoadRecord record = createUncheckedRecord(replacesRows, mappings.get().getDigest());
     ambiguities.checkNewLoad();
     return record;
   }
 
-  LoadRecord createUncheckedRecord(boolean replacesRows) {
+  /** Returns the record of a load that keeps the reading of {@code previous}. */
+  LoadRecord createSuccessorRecord(LoadRecord previous) {
+    String digest = previous.mappingsDigest();
+    return createUncheckedRecord(
+        false,
+        !digest.isEmpty() && mappings.get().hasFormerConversion(digest)
+            ? digest
+            : mappings.get().getDigest());
+  }
+
+  private LoadRecord createUncheckedRecord(boolean replacesRows, String mappingsDigest) {
     return new LoadRecord(
         UUID.randomUUID(),
         file.contentHash(),
         file.givenPath().toFile().getName(),
         abbreviateText(options),
-        mappings.get().getDigest(),
+        mappingsDigest,
         replacesRows,
         false,
         0,

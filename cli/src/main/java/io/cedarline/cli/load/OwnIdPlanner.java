@@ -72,7 +72,8 @@ record OwnIdPlanner(
       return start.withState(state.withRecord(state.record(), Kind.OWN_IDS));
     }
     checkLegacyKeys(start);
-    return start.withState(state.withRecord(request.createUncheckedRecord(false), Kind.OWN_IDS));
+    return start.withState(
+        state.withRecord(request.createSuccessorRecord(state.record()), Kind.OWN_IDS));
   }
 
   private void checkLegacyKeys(@Nullable Checkpoint local) {

@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.cli.input.InputOptions;
+import io.cedarline.cli.input.Row;
+import io.cedarline.cli.input.RowSource;
 import io.cedarline.common.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -19,21 +25,27 @@ import picocli.CommandLine;
 class LoadMappingsTest {
   @TempDir Path directory;
 
+  private RowSource source;
+
   private LoadMappings createMappings(String type, String content) throws IOException {
     return createMappings("a.csv", "'a':{'type':'%s'},'b':{'type':'%<s'}".formatted(type), content);
   }
 
-  private LoadMappings createMappings(String fileName, String properties, String content)
-      throws IOException {
+  private LoadMappings createMappings(
+      String fileName, String properties, String content, String... options) throws IOException {
     Path file = Files.writeString(directory.resolve(fileName), content.replace('\'', '"'));
     InputOptions input = new InputOptions();
-    new CommandLine(input).parseArgs(file.toString(), "--index", "items");
+    new CommandLine(input)
+        .parseArgs(
+            Stream.concat(Stream.of(file.toString(), "--index", "items"), Stream.of(options))
+                .toArray(String[]::new));
     String mappingsJson = "{'properties':{%s}}".formatted(properties).replace('\'', '"');
     FieldMappings mappings = new FieldMappings(Json.MAPPER.readTree(mappingsJson));
+    source = input.scanFile(() -> {});
     return new LoadMappings(
         null,
         new TargetIndex.Description("items", null, new UUID(0, 1), mappings),
-        input.scanFile(() -> {}),
+        source,
         _ -> {});
   }
 
@@ -56,6 +68,40 @@ class LoadMappingsTest {
   void acceptsADigestWithoutAColumnOfNullMarkers(String type) throws IOException {
     assertThat(createMappings(type, "a,b\n5,n/a\n").matchesDigest(computeDigestOfFirstColumn(type)))
         .isTrue();
+  }
+
+  private String readFirstDocument() throws IOException {
+    List<Row> rows = new ArrayList<>();
+    source.readRows((row, _) -> rows.add(row));
+    return ((Row.Write) rows.getFirst()).body();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "'type':'date','format':'MM/dd/yyyy' | 01/02/2024 | --date-format=a=d/M/yyyy | 02/01/2024",
+        "'type':'rank_feature' | 1.500 | --decimal-separator=comma | 1500"
+      })
+  void onlyALoadOfAnEarlierReleaseIgnoresAnOption(
+      String definition, String cell, String option, String convertedValue) throws IOException {
+    LoadMappings mappings =
+        createMappings("a.csv", "'a':{" + definition + "}", "a\n" + cell, option);
+    String formerDigest =
+        LoadMappings.computeDigest(
+            Json.MAPPER.readTree(
+                "{'fields':{'a':{'name':'a',%s}}}".formatted(definition).replace('\'', '"')));
+    List<String> warnings = new ArrayList<>();
+
+    mappings.selectConversion(mappings.getDigest(), warnings::add);
+    assertThat(readFirstDocument()).contains(convertedValue);
+    assertThat(warnings).isEmpty();
+
+    assertThat(mappings.matchesDigest(formerDigest)).isTrue();
+    mappings.selectConversion(formerDigest, warnings::add);
+    assertThat(readFirstDocument()).isEqualTo("{\"a\":\"%s\"}", cell);
+    assertThat(warnings).singleElement().asString().contains("columns [a]");
   }
 
   @Test
