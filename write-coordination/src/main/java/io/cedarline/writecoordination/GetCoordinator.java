@@ -102,6 +102,12 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
 
   CompletableFuture<List<GetResult>> getDocuments(
       List<GetItem> items, Deadline deadline, MemoryReservation memory) {
+    int byteAllowance = DocumentRead.estimateByteCount(items.size()) / Math.max(1, items.size());
+    return resolveAndSendGets(items, byteAllowance, deadline, memory);
+  }
+
+  private CompletableFuture<List<GetResult>> resolveAndSendGets(
+      List<GetItem> items, int byteAllowance, Deadline deadline, MemoryReservation memory) {
     Map<String, CompletableFuture<Resolved<IndexMetadata>>> indices = new LinkedHashMap<>();
     for (GetItem item : items) {
       indices.computeIfAbsent(
@@ -111,7 +117,7 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
     GetResult[] results = new GetResult[items.size()];
     return CompletableFuture.allOf(indices.values().toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
-        .thenApply(_ -> prepareGets(items, indices, results))
+        .thenApply(_ -> prepareGets(items, byteAllowance, indices, results))
         .thenCompose(gets -> sendGets(items, gets, deadline, memory))
         .thenApply(_ -> Arrays.asList(results));
   }
@@ -123,12 +129,15 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
       return CompletableFuture.completedFuture(null);
     }
     PendingGet first = refused.getFirst();
+    // A new estimate for each shard would exceed that of the whole request.
+    int byteAllowance = refused.stream().mapToInt(PendingGet::byteAllowance).min().orElseThrow();
     return fences
         .catchUp(first.getIndexUuid(), first.stateVersion, deadline)
         .thenCompose(
             _ ->
-                getDocuments(
+                resolveAndSendGets(
                     refused.stream().map(get -> items.get(get.position)).toList(),
+                    byteAllowance,
                     deadline,
                     memory))
         .thenAccept(
@@ -183,11 +192,11 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
 
   private static List<PendingGet> prepareGets(
       List<GetItem> items,
+      int byteAllowance,
       Map<String, CompletableFuture<Resolved<IndexMetadata>>> indices,
       GetResult[] results) {
     List<PendingGet> gets = new ArrayList<>(items.size());
     PendingGet[] deferredGets = new PendingGet[items.size()];
-    int totalBytes = DocumentRead.estimateByteCount(items.size());
     for (int i = 0; i < items.size(); i++) {
       GetItem item = items.get(i);
       CompletableFuture<Resolved<IndexMetadata>> index =
@@ -201,7 +210,7 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
                 index.resultNow().value(),
                 index.resultNow().state().version(),
                 item.documentId(),
-                totalBytes / items.size(),
+                byteAllowance,
                 results,
                 i,
                 deferredGets));

@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,13 +91,17 @@ class StaleNodeTest {
   }
 
   private void switchAlias() {
+    switchAlias("next");
+  }
+
+  private void switchAlias(String target) {
     assertAcknowledged(
         current
             .getIndices()
             .updateAliases(
                 List.of(
                     new AliasAction(AliasAction.Type.REMOVE, INDEX, ALIAS, null, true),
-                    new AliasAction(AliasAction.Type.ADD, "next", ALIAS, null, false)),
+                    new AliasAction(AliasAction.Type.ADD, target, ALIAS, null, false)),
                 TIMEOUT));
   }
 
@@ -175,6 +180,25 @@ class StaleNodeTest {
     assertThat(cluster.await(stale.getDocuments().getDocuments(items, TIMEOUT, _ -> {})))
         .containsExactly(
             new GetResult("next", "d0", null, null), new GetResult("unknown", "d0", null, null));
+  }
+
+  @Test
+  void fencedMultiGetReservesAtMostItsFirstAllowanceAgain() {
+    List<GetItem> items =
+        IntStream.range(0, 2000).mapToObj(i -> new GetItem(ALIAS, "x" + i)).toList();
+    AtomicLong unfencedBytes = new AtomicLong();
+    AtomicLong fencedBytes = new AtomicLong();
+    cluster.await(stale.getDocuments().getDocuments(items, TIMEOUT, unfencedBytes::addAndGet));
+    cluster.createIndex("sharded", 5);
+    dropMetadataMessages(true);
+    switchAlias("sharded");
+
+    assertThat(
+            cluster.await(
+                stale.getDocuments().getDocuments(items, TIMEOUT, fencedBytes::addAndGet)))
+        .extracting(GetResult::failure)
+        .containsOnlyNulls();
+    assertThat(fencedBytes.get()).isBetween(unfencedBytes.get() + 1, 2 * unfencedBytes.get());
   }
 
   @Test
