@@ -8,3 +8,12 @@ Open. A model tester found it on real processes. The cause was read in the code,
 - Cause: `DateFormat.ofRequest` reads it as the calendar year at every feature level, and each node parses the bound itself.
 - Script: `upgrade/week_year_format_mixes_counts_during_upgrade.py`; also seen in both runs of `mixed_matrix_check.py`. The control passes. New since 0.4.0.
 - `VIOLATION: of 600 documents with one date, the bucket has 210 and the range query 210, with status 200`
+
+## Options, on paper
+
+| Option | Why it was not built |
+|---|---|
+| Undo the correction of a request's `YYYY` | Bounds would be up to three days off, and 2021-01-01 would print as 2020, for good instead of during an upgrade. |
+| Correct it only from `analysis_version` 3 | A search of an older and a newer index would mix both readings for good. |
+| Each node asks for the feature level | Nodes learn it at different times, and cached results and running tasks would keep the former reading. |
+| The coordinator sends its choice from level 4 | This is the full fix. The choice must reach range queries, aggregations, `fields`, inner searches, scroll ids, by-query plans and the cache keys, and was not attempted. |
