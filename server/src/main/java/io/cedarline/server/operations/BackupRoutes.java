@@ -31,12 +31,15 @@ import io.cedarline.metadata.state.Alias;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.IndexNames;
+import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.IndexedFields;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.shard.backup.ExportCursor;
 import io.cedarline.shard.backup.ExportPage;
 import io.cedarline.storage.disk.Checksums;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -117,6 +120,20 @@ public record BackupRoutes(BackupService backups, Fences fences) {
             periods -> body.set("mapping_history", BackupJson.renderMappingHistory(periods)));
   }
 
+  /**
+   * Returns whether {@code pending} may index other dates in the expiry field of {@code active}.
+   */
+  private static boolean mayChangeExpiryDates(IndexDefinition active, IndexDefinition pending) {
+    return !active.mappingsJson().equals(pending.mappingsJson())
+        && IndexSettings.fromJson(active.settingsJson())
+            .getExpiryField()
+            .filter(
+                field ->
+                    new IndexedFields(IndexSchema.of(active), Set.of(field))
+                        .mayDifferIn(IndexSchema.of(pending)))
+            .isPresent();
+  }
+
   static ObjectNode renderIndex(ClusterState state, IndexMetadata index) {
     IndexDefinition definition = index.definition();
     ObjectNode body =
@@ -129,7 +146,10 @@ public record BackupRoutes(BackupService backups, Fences fences) {
       // The source deletes only what has expired under both generations, and so must its restore.
       IndexSettings settings = IndexSettings.fromJson(definition.settingsJson());
       IndexSettings limited =
-          settings.limitExpiryTo(IndexSettings.fromJson(index.pendingDefinition().settingsJson()));
+          settings.limitExpiryTo(
+              mayChangeExpiryDates(definition, index.pendingDefinition())
+                  ? IndexSettings.DEFAULT
+                  : IndexSettings.fromJson(index.pendingDefinition().settingsJson()));
       body.put("omits_expiry", !limited.getExpiryField().equals(settings.getExpiryField()));
       definition = definition.withSettings(limited.toJson());
     }

@@ -75,22 +75,40 @@ class BackupJsonTest {
 
   @ParameterizedTest
   @CsvSource({
-    "listed, 90d, listed, 90",
-    "listed, 7d, listed, 30",
-    "sold, 30d, , 30",
-    "'', 30d, , 30"
+    "listed, 90d, , listed, 90",
+    "listed, 7d, , listed, 30",
+    "sold, 30d, , , 30",
+    "'', 30d, , , 30",
+    "listed, 30d, listed, , 30",
+    "listed, 30d, sold, listed, 30"
   })
   void backupDuringARolloverExpiresNothingThatEitherGenerationKeeps(
-      String pendingField, String pendingAge, String expectedField, int expectedDayCount)
+      String pendingField,
+      String pendingAge,
+      String reformattedField,
+      String expectedField,
+      int expectedDayCount)
       throws IOException {
     String settings = "{\"index.expiry.after\":\"%s\",\"index.expiry.field\":\"%s\"}";
+    String mappings =
+        "{\"properties\":{\"listed\":{\"type\":\"date\"},\"sold\":{\"type\":\"date\"}}}";
+    String pendingMappings =
+        mappings.replace(
+            reformattedField + "\":{", reformattedField + "\":{\"format\":\"epoch_second\",");
     IndexDefinition active =
         new IndexDefinition(
-            "items", new UUID(0, 1), 1, 1, settings.formatted("30d", "listed"), "{}");
+            "items", new UUID(0, 1), 1, 1, settings.formatted("30d", "listed"), mappings);
     IndexMetadata index =
         IndexMetadata.create(active, 0)
             .withDefinitions(
-                active, active.withSettings(settings.formatted(pendingAge, pendingField)));
+                active,
+                new IndexDefinition(
+                    "items",
+                    active.uuid(),
+                    2,
+                    2,
+                    settings.formatted(pendingAge, pendingField),
+                    pendingMappings));
 
     JsonNode description =
         Json.MAPPER.readTree(
