@@ -141,3 +141,5 @@ The other files only gained tests. A script that left `expected-failures.txt` mu
 
 The others are as strict. The mock of `DistributionIT` describes its index, and the assertions are the same. `UnreplicatedMarkerIT` gains a check that asserts the remainder of K1,
 marked as an expected failure. `stream_of_new_fields_starves_nodes.py` has the same workload in a function of its own, and must now pass.
+
+27b2b949 deletes `percolate_hit_of_earlier_index_scores_one.py`, which was also new. Its control needed the undone fix, and `PercolatorTest` shows K16.
