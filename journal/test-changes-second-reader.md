@@ -143,3 +143,4 @@ The others are as strict. The mock of `DistributionIT` describes its index, and 
 marked as an expected failure. `stream_of_new_fields_starves_nodes.py` has the same workload in a function of its own, and must now pass.
 
 27b2b949 deletes `percolate_hit_of_earlier_index_scores_one.py`, which was also new. Its control needed the undone fix, and `PercolatorTest` shows K16.
+The changes up to 1a3a43a8 (`LoadRepeatIT`, `LoadMappingsTest`, `StaleNodeTest`, `BackupJsonTest`) add cases, and keep the former ones.

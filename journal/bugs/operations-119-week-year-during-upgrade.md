@@ -6,7 +6,7 @@ Open. A model tester found it on real processes. The cause was read in the code,
 - Promise: O8, O10 (old and new nodes work together). It is the remainder of search-50, which gated only indices with saved queries.
 - Trigger: a `range` query or `date_range` aggregation with `"format": "YYYY"`, beside nodes of 0.4.0 or 0.3.0.
 - Cause: `DateFormat.ofRequest` reads it as the calendar year at every feature level, and each node parses the bound itself.
-- Script: `upgrade/week_year_format_mixes_counts_during_upgrade.py`; also seen in both runs of `mixed_matrix_check.py`. The control passes. New since 0.4.0.
+- Script: `upgrade/week_year_format_mixes_counts_during_upgrade.py`; also seen in both runs of the tester's own check of mixed releases. The control passes. New since 0.4.0.
 - `VIOLATION: of 600 documents with one date, the bucket has 210 and the range query 210, with status 200`
 
 ## Options, on paper
