@@ -28,4 +28,23 @@ They cost new refusals, and smaller segments on a node with many busy shards. Sp
 
 **Still open.** The sum of all synonyms has [since been fixed](guards-6-synonyms-exhaust-heap.md). A rollover's further 15% of resident data is taken from no other budget.
 Each new field still parses the mappings again, up to `total_fields.limit`. A late error of a mapped file can arrive in any code, so no handler
-can confine it. None of these was seen on real processes, and no fix was tried.
+can confine it. No fix was tried.
+
+## Measurements
+
+`limits/large_mappings_stall_other_index.py` changes an index of 9,600 fields, and times single writes to another index. The table has the slowest write
+of each run, on three nodes with two cores each. The machine's load average was 80 to 120.
+
+| Change | Two runs | Control, without the fields |
+|---|---|---|
+| None | 0.08 s, 0.06 s | 0.05 s |
+| 20 `PUT _mapping` | 1.0 s, 0.7 s | 0.06 s |
+| 20 writes with a new field | 1.7 s, 1.4 s | 0.03 s |
+| One bulk with 100 new fields | 5.1 s, 2.4 s; the bulk had errors after 10 s | 0.15 s; no errors |
+
+So the stall is real, and **open**. The script's limit of 1 s was chosen after these runs. No profile separates the causes from competition for the CPU. By the code, the event loop builds a schema in
+`MappingHistory.recordChange` and, from level 4, in `IndexingReport.measureEntry`. `DocumentValidator` also parses the whole mappings several times for
+each document with a new field. A fix has to build schemas on a worker before the entry is evaluated or applied, and to add a field without a full parse.
+
+`disks/truncated_mapped_segment_stops_node.py` truncates the mapped segment files under searches. In one run the node did not stop: one search got a 500, one a 503,
+and the next 114 were right. An error during a merge was not tried, nor was a rollover's heap.

@@ -16,3 +16,5 @@ Found by a model tester, on real processes; see [its findings](../findings/last-
 - **Test.** `DynamicFieldBatchTest.steadyStreamOfNewFieldsStarvesNoNode`, `ConcurrentFieldsTest`, and `writes/stream_of_new_fields_starves_nodes.py`.
 - **Cost.** The command holds the mappings twice. After a concurrent change, the metadata leader parses three versions of their JSON.
 - **Remainder.** Below level 4, and during a rollover, whose two generations must change together, nodes still compete by compare-and-set.
+  `writes/stream_of_new_fields_starves_nodes_at_level_3.py` had 369 failures in 990 writes. At a load average of 85, its control with one shard failed too, with 80 and 177,
+  so the script does not separate starvation from the [cost of each new field](J35-mappings-without-budget.md#measurements).
