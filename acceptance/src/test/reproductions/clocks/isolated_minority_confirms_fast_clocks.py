@@ -40,7 +40,9 @@ def main():
             cluster.set_clock_offset(node, 2 * 86400)
             cluster.restart(node)
         for node in fast_nodes:
-            wait_until(lambda: try_request(node["url"], "GET", "/")[0] == 200, 90, "open port")
+            wait_until(
+                lambda node=node: try_request(node["url"], "GET", "/")[0] == 200, 90, "open port"
+            )
         time.sleep(10)
         stopped_nodes = cluster.nodes[4 - STOPPED_COUNT : 4]
         for node in stopped_nodes:
