@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedProcessorTest {
   private static final String EVENT =
@@ -28,8 +30,9 @@ class FeedProcessorTest {
     return new Response(status, "{\"error\":{\"type\":\"" + type + "\",\"reason\":\"text\"}}");
   }
 
-  @Test
-  void readLeavesSlowNodesForAFastOne() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void readLeavesSlowNodesForAFastOne(int slowNodeCount) throws Exception {
     String body = "{\"events\":[" + EVENT + "],\"cursor\":\"%s\"}";
     Duration timeout = Duration.ofSeconds(2);
     Duration delayPerByte = timeout.multipliedBy(2).dividedBy(body.length());
@@ -43,7 +46,8 @@ class FeedProcessorTest {
             new ScriptedNode(new Response(200, body.formatted("fast"), Duration.ZERO))) {
       ApiClient client =
           new ApiClient(
-              List.of(slow.getUrl(), second.getUrl(), third.getUrl(), fast.getUrl()),
+              List.of(slow.getUrl(), second.getUrl(), third.getUrl(), fast.getUrl())
+                  .subList(3 - slowNodeCount, 4),
               ConnectionSettings.DEFAULT.withTimeout(timeout));
       FeedConsumer consumer =
           new FeedConsumer(client, RetryPolicy.withTimeout(Duration.ofSeconds(20)), "audit");

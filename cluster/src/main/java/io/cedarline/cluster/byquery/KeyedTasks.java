@@ -114,7 +114,8 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
 
   /**
    * Returns those of {@code indices} that replace an index of a task, from a backup that neither
-   * holds that task nor began after its end, and so may lack its changes.
+   * holds that task nor began after its end, and so may lack its changes. Throws a 422 if that is
+   * unknown.
    */
   List<IndexMetadata> listReplacements(List<IndexMetadata> indices) {
     Set<UUID> coveredUuids = new HashSet<>();
@@ -127,8 +128,8 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
     return indices.stream()
         .filter(index -> index.restoreSource() != null && !coveredUuids.contains(index.uuid()))
         .filter(index -> lacksIndexOf(index.findOriginalUuid(), coveredOriginalUuids))
-        .filter(index -> !predatesTasks(index) || succeedsAny(index, coveredUuids))
         .filter(index -> tasks.stream().noneMatch(task -> precedesBackup(task, index)))
+        .filter(index -> succeedsTasks(index, coveredUuids))
         .toList();
   }
 
@@ -151,14 +152,32 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
   }
 
   /**
-   * Returns whether {@code index} is known to be a restore of one of {@code uuids}, or a later one.
+   * Returns whether the restore {@code index} follows those of {@code coveredUuids} that have its
+   * original. Throws a 422 if their deletion has removed the evidence.
    */
-  private boolean succeedsAny(IndexMetadata index, Set<UUID> uuids) {
+  private boolean succeedsTasks(IndexMetadata index, Set<UUID> coveredUuids) {
     IndexMetadata.RestoreSource source = Objects.requireNonNull(index.restoreSource());
-    return uuids.contains(source.indexUuid())
-        || uuids.contains(source.originalUuid())
-        || state.indices().values().stream()
-            .anyMatch(other -> uuids.contains(other.uuid()) && index.supersedes(other));
+    List<IndexMetadata> relatives =
+        state.indices().values().stream()
+            .filter(other -> coveredUuids.contains(other.uuid()))
+            .filter(other -> other.findOriginalUuid().equals(source.originalUuid()))
+            .toList();
+    if (coveredUuids.contains(source.indexUuid())
+        || coveredUuids.contains(source.originalUuid())
+        || relatives.stream().anyMatch(index::supersedes)) {
+      return true;
+    }
+    if (!lacksIndexOf(
+        source.originalUuid(), relatives.stream().map(IndexMetadata::findOriginalUuid).toList())) {
+      return false;
+    }
+    if (predatesTasks(index)) {
+      throw new CedarlineException(
+          StoredOutcomes.KEY_REUSED,
+          "the idempotency key belongs to task [%s], which ran on a deleted index with the same original as index [%s]; use a new key"
+              .formatted(tasks.getLast().id(), index.name()));
+    }
+    return true;
   }
 
   /** Throws a 409 if a new task in {@code replacements} would apply {@code max_docs} again. */

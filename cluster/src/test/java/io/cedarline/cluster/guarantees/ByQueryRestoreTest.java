@@ -586,11 +586,10 @@ class ByQueryRestoreTest {
     replaceIndices(new Backup(INDEX, () -> {}));
     restoreIndices("-copy", new Backup(INDEX, () -> {}));
     moveAlias(INDEX + "-copy");
-    String taskId = fixture.startTask(QUERY);
-    fixture.finishTask(taskId);
+    runTask();
     moveAlias(INDEX);
     deleteIndex(INDEX + "-copy");
 
-    assertThat(fixture.startTask(QUERY)).isEqualTo(taskId);
+    assertKeyIsRefused(422);
   }
 }
