@@ -183,6 +183,32 @@ class CommonClockStepTest {
   }
 
   @Test
+  void undoneBackwardStepWithoutAMajorityCausesNoJump() {
+    List<SimulatedNode> absentNodes = cluster.getNodes().subList(1, 3);
+    absentNodes.forEach(SimulatedNode::kill);
+    for (Duration step : List.of(STEP.negated(), STEP)) {
+      stepClocks(List.of(cluster.getNode(0)), step);
+      cluster.runFor(Duration.ofSeconds(5));
+    }
+    absentNodes.forEach(SimulatedNode::start);
+    cluster.awaitAllNodes();
+    saveDocuments("past", Duration.ofHours(-1));
+
+    assertThat(countDocumentsLater("past")).isZero();
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void undoneBackwardStepOfAMajorityIsAJump() {
+    stepClocks(cluster.getNodes(), STEP.negated());
+    cluster.runFor(Duration.ofSeconds(5));
+    saveDocuments("tomorrow", Duration.ofDays(1));
+    stepClocks(cluster.getNodes(), STEP);
+
+    assertThat(countDocumentsLater("tomorrow")).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
   void correctionOfOneSlowClockDoesNotSpreadToAStartingNode() {
     SimulatedNode slowNode = cluster.getNode(1);
     slowNode.kill();

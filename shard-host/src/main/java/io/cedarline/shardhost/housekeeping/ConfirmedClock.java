@@ -53,6 +53,12 @@ public final class ConfirmedClock {
   private int acceptedAdvanceCount;
 
   /**
+   * The confirmed origin before a backward step that no majority has agreed on, or {@link
+   * Long#MIN_VALUE}. A return to it is no jump.
+   */
+  private long originBeforeBackwardStep = Long.MIN_VALUE;
+
+  /**
    * The origin that {@link #jumpFile} gave at the start, which lags by the time since its write.
    */
   private final long restoredOrigin;
@@ -120,10 +126,17 @@ public final class ConfirmedClock {
     // The first majority overrules a clock that started slow or stepped back, which is no jump.
     boolean acceptsChange =
         nodeCount == 0 || (isStarting && !reading.hasJump() && !clock.hasSteppedForward());
-    if (acceptsChange && origin - reading.origin > ClusterClock.TOLERANCE_MILLIS) {
-      acceptedAdvanceCount++;
-    }
     long confirmedOrigin = acceptsChange ? origin : reading.confirmedOrigin;
+    if (origin - reading.origin > ClusterClock.TOLERANCE_MILLIS) {
+      boolean undoesBackwardStep = nodeCount > 1 && originBeforeBackwardStep > confirmedOrigin;
+      if (undoesBackwardStep) {
+        confirmedOrigin = originBeforeBackwardStep;
+      }
+      if (acceptsChange || undoesBackwardStep) {
+        acceptedAdvanceCount++;
+      }
+    }
+    trackBackwardStep(origin, nodeCount);
     if (nodeCount == 1) {
       confirmedOrigin = Math.min(confirmedOrigin, soleOrigin);
       soleOrigin = Long.MAX_VALUE;
@@ -135,7 +148,17 @@ public final class ConfirmedClock {
     return reading;
   }
 
-  /** Returns how often a start has exempted an advance, which the peers may know as a jump. */
+  /** Call before {@code origin} replaces that of {@link #reading}. */
+  private void trackBackwardStep(long origin, int nodeCount) {
+    long formerOrigin = Math.max(originBeforeBackwardStep, reading.confirmedOrigin);
+    boolean isUnverified =
+        nodeCount > 1
+            && formerOrigin - origin > ClusterClock.TOLERANCE_MILLIS
+            && !clock.isAgreed(origin);
+    originBeforeBackwardStep = isUnverified ? formerOrigin : Long.MIN_VALUE;
+  }
+
+  /** Returns how often this node has exempted an advance, which the peers may know as a jump. */
   synchronized int getAcceptedAdvanceCount() {
     return acceptedAdvanceCount;
   }
@@ -155,6 +178,7 @@ public final class ConfirmedClock {
   synchronized void adoptJump(long maxOrigin) {
     Reading current = readClock();
     reading = new Reading(current.origin, Math.min(current.confirmedOrigin, maxOrigin));
+    originBeforeBackwardStep = Math.min(originBeforeBackwardStep, maxOrigin);
   }
 
   /** Replaces a confirmed time from before this start by that of a peer which kept running. */
@@ -169,6 +193,7 @@ public final class ConfirmedClock {
   CompletableFuture<Void> confirmReading(Reading confirmed) {
     synchronized (this) {
       reading = new Reading(confirmed.origin, confirmed.origin);
+      originBeforeBackwardStep = Long.MIN_VALUE;
     }
     return storeTime();
   }
