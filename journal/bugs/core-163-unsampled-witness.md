@@ -14,6 +14,7 @@ That entry had two objections to asking all nodes:
 
 - Stopped nodes would count against the majority. Now at most four peers count without an answer, as in the sample, so nothing changes up to five nodes.
   A majority of only the answering nodes is compared again at once, because a starting node can change it.
+  That caused [core-212](core-212-isolated-minority-confirms-clocks.md), and was removed.
 - A dispute would cost a request between each pair of nodes every 500 ms. Now the interval is 500 ms for every four peers, and at most 5 s. Up to 41 nodes, that is the former request rate.
 
 `LargeClusterClockTest.restartWithFastClocksExpiresNothingEarly` loses 9, 16 and 32 of 48 documents without the fix. The other tests of that class check that a restart needs no confirmation beside an absent node or a slow clock.

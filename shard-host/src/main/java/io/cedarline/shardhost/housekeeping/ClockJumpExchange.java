@@ -126,8 +126,7 @@ public final class ClockJumpExchange {
               ConfirmedClock.Reading reading = confirmedClock.readClock();
               long agreeingCount =
                   answers.stream().filter(answer -> confirms(answer, reading)).count();
-              int votingPeerCount = ClusterClock.countVotingPeers(peers.size(), answers.size());
-              return reading.hasJump() && agreeingCount > votingPeerCount / 2
+              return reading.hasJump() && agreeingCount > peers.size() / 2
                   ? confirmedClock.confirmReading(reading)
                   : completedFuture(null);
             });
@@ -146,15 +145,15 @@ public final class ClockJumpExchange {
   }
 
   private void adoptJumps(List<Answer> answers, int peerCount, int advanceCount) {
-    List<Answer> witnesses =
-        selectWitnesses(answers, ClusterClock.countVotingPeers(peerCount, answers.size()));
+    List<Answer> witnesses = selectWitnesses(answers, peerCount);
     witnesses.stream()
         .filter(answer -> answer.report.isInformed)
         .findFirst()
         .ifPresent(answer -> confirmedClock.replaceRestoredOrigin(answer.confirmedOrigin));
     witnesses.forEach(answer -> confirmedClock.adoptJump(answer.confirmedOrigin));
     boolean hasWaited = clock.getMonotonicMillis() - startMillis >= STARTUP_WAIT.toMillis();
-    if (answers.size() == peerCount || (hasWaited && !answers.isEmpty())) {
+    if (answers.size() == peerCount
+        || (hasWaited && ClusterClock.isMajority(answers.size() + 1L, peerCount))) {
       informedAdvanceCount = advanceCount;
     }
   }

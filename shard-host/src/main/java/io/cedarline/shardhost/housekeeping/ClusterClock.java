@@ -34,9 +34,6 @@ public final class ClusterClock implements Clock {
   /** Smaller steps and differences are not corrected. */
   static final long TOLERANCE_MILLIS = 10_000;
 
-  /** Up to this many peers count in a vote although they did not answer. */
-  private static final int MIN_VOTING_PEER_COUNT = 4;
-
   private static final int REQUESTS_PER_CHECK = 4;
   private static final int MAX_CHECKS_PER_RETRY = 10;
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
@@ -243,9 +240,9 @@ public final class ClusterClock implements Clock {
         Math.clamp(Math.ceilDiv(peerCount, REQUESTS_PER_CHECK), 1, MAX_CHECKS_PER_RETRY));
   }
 
-  /** Returns the peers that count in a vote, so that stopped nodes do not block a large cluster. */
-  static int countVotingPeers(int peerCount, int answerCount) {
-    return Math.max(answerCount, Math.min(peerCount, MIN_VOTING_PEER_COUNT));
+  /** Returns whether {@code nodeCount} is a majority of this node and its peers. */
+  static boolean isMajority(long nodeCount, int peerCount) {
+    return 2 * nodeCount > peerCount + 1;
   }
 
   /** One reading of the peers' clocks. A later step of the wall clock supersedes it. */
@@ -290,18 +287,11 @@ public final class ClusterClock implements Clock {
           peerOrigins.add(epochMillis - nowMillis);
         }
         boolean isLast = ++answerCount == peers.size();
-        int votingPeerCount =
-            isLast ? countVotingPeers(peers.size(), peerOrigins.size()) : peers.size();
-        Long agreedOrigin =
-            streamOrigins()
-                .filter(origin -> hasMajority(origin, votingPeerCount))
-                .findFirst()
-                .orElse(null);
+        Long agreedOrigin = streamOrigins().filter(this::hasMajority).findFirst().orElse(null);
         if (agreedOrigin == null && !isLast) {
           return false;
         }
-        // A majority of only those that answered can change as soon as another node starts.
-        isConfirmed = hasMajority(origins.wallOrigin, peers.size());
+        isConfirmed = hasMajority(origins.wallOrigin);
         selectOrigin(agreedOrigin == null ? breakTie() : agreedOrigin);
         isConclusive =
             agreedOrigin != null
@@ -324,20 +314,20 @@ public final class ClusterClock implements Clock {
       return Stream.concat(Stream.of(origins.wallOrigin), peerOrigins.stream());
     }
 
-    private boolean hasMajority(long origin, int votingPeerCount) {
-      int requiredCount = (votingPeerCount + 1) / 2 + 1;
-      return peerOrigins.size() + 1 >= requiredCount
-          && streamOrigins().filter(other -> isWithinTolerance(origin, other)).count()
-              >= requiredCount;
+    private boolean hasMajority(long origin) {
+      return isMajority(peerOrigins.size() + 1L, peers.size())
+          && isMajority(
+              streamOrigins().filter(other -> isWithinTolerance(origin, other)).count(),
+              peers.size());
     }
 
     /**
      * The time from before a step stays in effect for as long as some peer has it. An agreed
-     * correction also stays while no peer answers.
+     * correction also stays while only a minority answers.
      */
     private long breakTie() {
       long origin = origins.getEffectiveOrigin();
-      return (isOverruled && peerOrigins.isEmpty())
+      return (isOverruled && !isMajority(peerOrigins.size() + 1L, peers.size()))
               || peerOrigins.stream().anyMatch(other -> isWithinTolerance(origin, other))
           ? origin
           : origins.wallOrigin;
