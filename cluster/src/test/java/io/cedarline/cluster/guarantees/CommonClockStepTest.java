@@ -7,6 +7,7 @@ import io.cedarline.cluster.health.HealthStatus;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.common.simulation.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -196,6 +197,23 @@ class CommonClockStepTest {
 
     assertThat(countDocumentsLater("past")).isZero();
     assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(id = "core-222", message = "expired documents")
+  void correctionOfASlowClockBeforeItsFirstMajorityCausesNoJump() {
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    SimulatedNode slowNode = cluster.getNode(0);
+    slowNode.setWallClockOffset(STEP.negated());
+    slowNode.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    stepClocks(List.of(slowNode), STEP);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNodes().subList(1, 3).forEach(SimulatedNode::start);
+    cluster.awaitAllNodes();
+    saveDocuments("past", Duration.ofHours(-1));
+
+    assertThat(countDocumentsLater("past")).as("expired documents").isZero();
   }
 
   @Test
