@@ -1,6 +1,6 @@
 # core-210: long task runs again
 
-Open. A model tester found it on real processes, at 262939b5. Commit 262939b5 introduced it.
+A model tester found it on real processes, at 262939b5. Commit 262939b5 introduced it.
 
 - **Symptom.** A long by-query task completes in a `restore --as` copy, the alias moves back, and both indices are backed up and restored: its retry runs again, also on later documents.
 - **Cause**, read in the code. `KeyedTasks.predatesTasks` compares `creationMillis` with `startMillis`, but `ImportByQuery` sets that to the import time minus the task's duration. If the task took longer than the restore, the source counts as a replacement.

@@ -1,6 +1,6 @@
 # core-211: retry skips restore
 
-Open. A model tester found it on real processes, at 262939b5. Commit 262939b5 introduced it.
+A model tester found it on real processes, at 262939b5. Commit 262939b5 introduced it.
 
 - **Symptom.** A by-query task ran in a restored index, its alias moves to another restore of that backup, and the first is deleted: the retry reports changes that the index lacks.
 - **Cause**, read in the code. `KeyedTasks.succeedsAny` needs the deleted index's metadata, so the second index is no replacement, and `rejectSuccessors` does not refuse it either.

@@ -1,6 +1,6 @@
 # core-212: isolated minority confirms clocks
 
-Open. A model tester found it on real processes, at 262939b5. Commit 549a9604 introduced it.
+A model tester found it on real processes, at 262939b5. Commit 549a9604 introduced it.
 
 - **Symptom.** Three of seven nodes restart with clocks that are ahead, and at first reach only each other: live documents expire, if two others are down by then.
 - **Cause**, read in the code. `ClockJumpExchange.adoptJumps` counts a node as informed after any answer, which now includes its wrong peers. They never ask again. `countVotingPeers` then lets the three outvote n0 and n1, which accept the jump. Health names no clock problem.

@@ -1,6 +1,6 @@
 # search-91: with `skip_duplicates`, a duplicate input hides a heavier document, depending on `size`
 
-A model tester found it on real processes.
+Open. A model tester found it on real processes.
 
 - Severity: low (wrong answer). The hiding is in 0.4.0 too, at every size; the disagreement between sizes is from 884dd1ff.
 - Promise: S77 ("the heaviest inputs"; "duplicate inputs never hide a match").
@@ -9,6 +9,6 @@ A model tester found it on real processes.
 - Cause: the first rounds collapse by text and then drop A's second text. Only `findFurtherDocuments` excludes A, which frees that text.
 - Script: `search/skip_duplicates_depends_on_size.py` (`--control` and `--release-0.4.0` pass).
 - `VIOLATION: size 3 returns ['A', 'C0', 'C1'], but size 20 starts with ['A', 'B', 'C0']`
-- Fix: From level 4, only the hits before the first repeated document become options, and the next round excludes them. That replaces the growing rounds.
+- Attempt, undone for [core-230](core-230-round-for-each-completion.md): From level 4, only the hits before the first repeated document become options, and the next round excludes them. That replaces the growing rounds.
 - Test: the script.
 - Cost: up to one round for each option if documents have several matching inputs.

@@ -11,8 +11,6 @@ from operations_support import CURRENT_EXECUTABLE, Deployment, call_checked, wri
 
 from cluster import CONTROL, run_reproduction
 
-RUNS_IN_CI = True
-
 
 def main():
     is_previous = "--release-0.4.0" in sys.argv

@@ -13,13 +13,13 @@ import io.cedarline.search.mapping.CompletionFieldType;
 import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds completions as the hits of a search, whose sort values are score, text and context. */
@@ -76,68 +76,62 @@ final class CompletionSuggester implements Suggester {
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
       StepExecutor executor,
       int featureLevel) {
-    return featureLevel < FeatureLevel.FOURTH
-        ? findDistinctDocuments(options.size(), searcher)
-        : findFurtherOptions(options.size(), List.of(), searcher);
+    return findDistinctDocuments(options.size(), searcher, featureLevel);
   }
 
   /**
    * With {@code skip_duplicates}, a document is a hit for each text that it has the best score for.
-   * Its second hit may hide another document with that text, so only the hits before it are
-   * options. The next round excludes the documents and texts of all options, so its first hit is a
-   * new one.
+   * Only the coordinator knows those texts, so it drops the repeats and asks for more hits.
    */
-  private CompletableFuture<SearchResponse> findFurtherOptions(
-      int hitCount,
-      List<FetchedHit> earlier,
-      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
-    return searcher
-        .apply(createSearch(hitCount, earlier))
-        .thenCompose(
-            response -> {
-              List<FetchedHit> added =
-                  response.hits().stream().takeWhile(createRepeatFilter()).toList();
-              List<FetchedHit> hits = Stream.concat(earlier.stream(), added.stream()).toList();
-              boolean isExhausted =
-                  added.size() == response.hits().size() && added.size() < hitCount;
-              if (hits.size() == options.size() || isExhausted) {
-                return CompletableFuture.completedFuture(response.withHits(hits.size(), hits));
-              }
-              // Each hit's source stays in the request's memory, also if it is no option.
-              int nextHitCount = Math.min(2 * added.size(), options.size() - hits.size());
-              return findFurtherOptions(nextHitCount, hits, searcher)
-                  .thenApply(next -> next.withEarlierRound(response));
-            });
-  }
-
-  /** Nodes cannot exclude options below feature level 4, so this asks for more hits instead. */
   private CompletableFuture<SearchResponse> findDistinctDocuments(
-      int hitCount, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+      int hitCount,
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
+      int featureLevel) {
     return searcher
         .apply(createSearch(hitCount, List.of()))
         .thenCompose(
             response -> {
-              List<FetchedHit> hits =
-                  response.hits().stream()
-                      .filter(createRepeatFilter())
-                      .limit(options.size())
-                      .toList();
+              List<FetchedHit> hits = selectOptions(response.hits().stream());
+              SearchResponse result = response.withHits(hits.size(), hits);
+              if (hits.size() == options.size() || response.hits().size() < hitCount) {
+                return CompletableFuture.completedFuture(result);
+              }
+              if (hitCount == CompletionOptions.MAX_SIZE) {
+                return featureLevel < FeatureLevel.FOURTH
+                    ? CompletableFuture.completedFuture(result)
+                    : findFurtherDocuments(result, searcher);
+              }
               int nextHitCount =
                   Math.min(hitCount * SIZE_GROWTH_FACTOR, CompletionOptions.MAX_SIZE);
-              if (hits.size() == options.size()
-                  || response.hits().size() < hitCount
-                  || nextHitCount == hitCount) {
-                return CompletableFuture.completedFuture(response.withHits(hits.size(), hits));
-              }
-              return findDistinctDocuments(nextHitCount, searcher)
+              return findDistinctDocuments(nextHitCount, searcher, featureLevel)
                   .thenApply(next -> next.withEarlierRound(response));
             });
   }
 
-  /** Returns a predicate that accepts only the first hit of each document. */
-  private static Predicate<FetchedHit> createRepeatFilter() {
+  /** Each round excludes the options of {@code earlier}, so its first hit is a new one. */
+  private CompletableFuture<SearchResponse> findFurtherDocuments(
+      SearchResponse earlier, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+    return searcher
+        .apply(createSearch(options.size(), earlier.hits()))
+        .thenCompose(
+            response -> {
+              List<FetchedHit> hits =
+                  selectOptions(Stream.concat(earlier.hits().stream(), response.hits().stream()));
+              SearchResponse result =
+                  response.withHits(hits.size(), hits).withEarlierRound(earlier);
+              return hits.size() == options.size() || response.hits().size() < options.size()
+                  ? CompletableFuture.completedFuture(result)
+                  : findFurtherDocuments(result, searcher);
+            });
+  }
+
+  /** Returns the first hit of each of the first {@code size} documents, by descending score. */
+  private List<FetchedHit> selectOptions(Stream<FetchedHit> hits) {
     Set<List<String>> documents = new HashSet<>();
-    return each -> documents.add(List.of(each.indexName(), each.hit().id()));
+    return hits.filter(each -> documents.add(List.of(each.indexName(), each.hit().id())))
+        .limit(options.size())
+        .sorted(Comparator.comparingDouble(each -> -each.hit().score()))
+        .toList();
   }
 
   private static String getText(FetchedHit fetched) {
