@@ -10,4 +10,12 @@ A model tester found it on real processes.
 - `VIOLATION: the retry got 201 from index listings-1, and a get through the alias 404`
 - Fix: of two indices from one backup, a copy supersedes the original, as it did in the source cluster.
 - Test: `RestoreLineageTest`, which failed without the fix. Cost: none.
-- Remainder: if both were restores already, the backup does not say which is the later one, and the retry gets its first answer.
+
+## Two restores in one backup
+
+If both indices were restores already, the backup did not say which was the later one, and the retry got its first answer.
+
+- Fix: from feature level 4, a backup records how many indices each restored index supersedes, as `superseded_count`. Of two indices from one backup, the one with the higher count supersedes the other.
+- Rejected on paper: the creation time in the source cluster. A second restore of both replaces it with one that follows the order of their names.
+- Tests: `RestoreLineageTest.twoRestoresKeepTheirOrderAfterOneRestoreOfBoth` and `backup/copy_of_restored_index_does_not_apply_lost_write.py`. Both failed without the fix.
+- Cost: one number in the manifest and in the index's metadata. A backup from below level 4 lacks it, and keeps the bug.

@@ -161,6 +161,7 @@ final class IndexBackup {
             indexName,
             uuid,
             description.path("original_uuid").textValue(),
+            description.path("superseded_count").asInt(),
             description.withObjectProperty("definition").set("aliases", aliases),
             description.get("mapping_history"),
             description.get("write_histories"),

@@ -89,6 +89,7 @@ record Manifest(
         json.required("name").asText(),
         json.required("uuid").asText(),
         json.path("original_uuid").textValue(),
+        json.path("superseded_count").asInt(),
         (ObjectNode) json.required("definition"),
         json.get("mapping_history"),
         json.get("write_histories"),
@@ -107,6 +108,8 @@ record Manifest(
    * One index. Its histories are null if it was read at feature level 1.
    *
    * @param originalUuid the first index in its chain of restores; null if no restore has created it
+   * @param supersededCount the number of earlier indices of that chain in the cluster; 0 below
+   *     feature level 4
    * @param definition its settings, mappings and aliases, as in the request that creates an index
    * @param mappingHistory the replaced definitions under which its documents are indexed
    * @param writeHistories by alias, the former write indices that may hold the outcome of a retry
@@ -123,6 +126,7 @@ record Manifest(
       String name,
       String uuid,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String originalUuid,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int supersededCount,
       ObjectNode definition,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode mappingHistory,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode writeHistories,
@@ -140,6 +144,7 @@ record Manifest(
           name,
           uuid,
           originalUuid,
+          supersededCount,
           definition,
           mappingHistory,
           writeHistories,
@@ -159,6 +164,7 @@ record Manifest(
           name,
           uuid,
           originalUuid,
+          supersededCount,
           definition,
           mappingHistory,
           writeHistories,

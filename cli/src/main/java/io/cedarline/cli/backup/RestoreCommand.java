@@ -269,6 +269,9 @@ public final class RestoreCommand implements Callable<Integer> {
             .put("uuid", index.uuid())
             .put("original_uuid", Objects.requireNonNullElse(index.originalUuid(), index.uuid()))
             .put("backup_millis", Instant.parse(manifest.startTime()).toEpochMilli());
+    if (index.supersededCount() > 0) {
+      source.put("superseded_count", index.supersededCount());
+    }
     if (index.tasks() != null) {
       source.put("holds_tasks", true);
     }

@@ -199,10 +199,11 @@ public final class BackupService {
             ? Math.max(clockSequence, MIN_SEQUENCE_GAP)
             : spec.nextSequence() + MIN_SEQUENCE_GAP;
     if (spec.source() != null
-        && spec.source().formerName() != null
+        && (spec.source().formerName() != null || spec.source().supersededCount() > 0)
         && metadata.getState().featureLevel() < FeatureLevel.FOURTH) {
       throw new CedarlineException(
-          ErrorType.ILLEGAL_ARGUMENT, "[former_name] needs feature level " + FeatureLevel.FOURTH);
+          ErrorType.ILLEGAL_ARGUMENT,
+          "[former_name] and [superseded_count] need feature level " + FeatureLevel.FOURTH);
     }
     IndexDefinition definition = spec.createDefinition(indexUuid);
     return metadata

@@ -137,7 +137,7 @@ class RestoreTest {
             0,
             0,
             null,
-            new IndexMetadata.RestoreSource(source, source, 0, true, "former"));
+            new IndexMetadata.RestoreSource(source, source, 0, true, "former", 0));
     UUID restored = cluster.await(node.getBackups().beginRestore(spec));
     ExportCursor cursor = ExportCursor.startAt(new ShardId(source, HashRange.ALL));
     while (cursor != null) {

@@ -110,7 +110,7 @@ class ByQueryRestoreTest {
       // The start is by the clock of the machine that takes the backup, which may be ahead.
       var origin =
           new IndexMetadata.RestoreSource(
-              source.uuid(), source.findOriginalUuid(), Long.MAX_VALUE, true, null);
+              source.uuid(), source.findOriginalUuid(), Long.MAX_VALUE, true, null, 0);
       UUID uuid =
           cluster.await(
               backups.beginRestore(

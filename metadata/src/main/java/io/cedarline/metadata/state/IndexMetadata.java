@@ -61,23 +61,28 @@ public record IndexMetadata(
    * @param holdsTasks whether the backup holds keyed by-query tasks, as from feature level 4
    * @param formerName the index's name in the backup, if the restore gave it another; null below
    *     feature level 4
+   * @param supersededCount the number of indices that {@code indexUuid} superseded during the
+   *     backup; 0 for a backup from below feature level 4
    */
   public record RestoreSource(
       UUID indexUuid,
       UUID originalUuid,
       long backupMillis,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean holdsTasks,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerName) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerName,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int supersededCount) {
     public RestoreSource(UUID indexUuid, UUID originalUuid, long backupMillis) {
-      this(indexUuid, originalUuid, backupMillis, false, null);
+      this(indexUuid, originalUuid, backupMillis, false, null, 0);
     }
 
-    /**
-     * Two indices of one backup are created in the order of their names, which means nothing. Only
-     * a copy of the original is known to be the later one.
-     */
+    /** Two indices of one backup are created in the order of their names, which means nothing. */
     private boolean isSiblingOf(RestoreSource other) {
       return backupMillis == other.backupMillis && !indexUuid.equals(other.indexUuid);
+    }
+
+    /** Returns whether this source superseded {@code sibling} in the cluster of their backup. */
+    private boolean followsSibling(RestoreSource sibling) {
+      return sibling.indexUuid.equals(originalUuid) || sibling.supersededCount < supersededCount;
     }
   }
 
@@ -211,7 +216,7 @@ public record IndexMetadata(
             || (other.restoreSource != null
                 && restoreSource.originalUuid.equals(other.restoreSource.originalUuid)
                 && (restoreSource.isSiblingOf(other.restoreSource)
-                    ? other.restoreSource.indexUuid.equals(restoreSource.originalUuid)
+                    ? restoreSource.followsSibling(other.restoreSource)
                     : other.creationMillis < creationMillis)));
   }
 

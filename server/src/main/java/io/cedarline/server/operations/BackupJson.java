@@ -180,7 +180,8 @@ final class BackupJson {
             parseUuid(options.getString("original_uuid", uuid)),
             readPosition(options, "backup_millis"),
             options.getBoolean("holds_tasks", false),
-            options.findString("former_name"));
+            options.findString("former_name"),
+            options.getInt("superseded_count", 0, 0));
     options.rejectUnreadKeys();
     return source;
   }
