@@ -1,8 +1,19 @@
-# K23: a long interruption ended a task without a key (partly fixed)
+# K23: a long interruption ended a task without a key
 
 A model reviewer found it among the admitted limits.
 
 - **Cause.** After 5 minutes by the wall clock, every conflict of a batch counted as an unknown outcome, although a stopped shard forgets nothing.
-- **Fix.** From feature level 4, the shard reports an unknown outcome only below its watermark. The task still ends if a shard runs for 10 minutes after its write, while another is down and the metadata leader changes. Closing that needs outcomes that last until their batch is counted, which is a new stored form in every shard; it was not tried.
-- **Test.** `ByQueryTimeTest.conflictAfterALongOutageDoesNotEndTheTask`, and the known issue beside it.
+- **Fix.** From feature level 4, the shard reports an unknown outcome only below its watermark.
+- **Test.** `ByQueryTimeTest.conflictAfterALongOutageDoesNotEndTheTask`.
 - **Cost.** None.
+
+## One shard is down, and the others run
+
+The task still ended if a shard ran for 10 minutes after its write, while another was down and the metadata leader changed. The counts of the finished items were only in the former leader's memory.
+
+- **Wrong guess.** That closing it needs outcomes that last until their batch is counted, in a new stored form.
+- **Fix.** From level 4, once an attempt leaves only some items without an outcome, a checkpoint counts the others, and keeps the rest under the same key. A stopped task accepts that checkpoint, because those items may be saved. Tasks with a key keep whole batches, on which their backups rely; their outcomes last for the index's retention.
+- **Test.** `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfOneShard`. Its cancelled case fails if a stopped task drops the remainder.
+- **Cost.** One more metadata change for each attempt that saves part of a batch.
+- **Attempt to show a remainder.** The metadata group was left without a leader for 12 minutes after a write, in three variants. The task finished in each; one is now `batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup`.
+  By the code, a shard that runs for 10 minutes before its answer is recorded can still end the task with `outcome_unknown_exception`. Nothing is written twice, and the manual states it.

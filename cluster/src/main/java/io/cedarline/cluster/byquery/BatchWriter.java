@@ -1,11 +1,14 @@
 package io.cedarline.cluster.byquery;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.id.RoutingHash;
 import io.cedarline.common.runtime.Clock;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.metadata.state.ByQueryState;
+import io.cedarline.metadata.state.ByQueryState.Checkpoint;
 import io.cedarline.metadata.state.ByQueryState.Failure;
 import io.cedarline.metadata.state.ByQueryState.Match;
 import io.cedarline.metadata.state.ByQueryState.Plan;
@@ -22,6 +25,8 @@ import io.cedarline.writecoordination.WriteItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -107,16 +112,35 @@ final class BatchWriter {
                     ErrorType.REJECTED,
                     "%d writes have no final outcome".formatted(pendingItems.size()));
               }
-              return new Result(
-                  changedCount,
-                  noopCount,
-                  conflictCount,
-                  1,
-                  retryCount,
-                  0,
-                  0,
-                  List.copyOf(failures));
+              return getResult();
             });
+  }
+
+  /** Returns the counts of the items with a final outcome. A batch counts once it is complete. */
+  Result getResult() {
+    return new Result(
+        changedCount,
+        noopCount,
+        conflictCount,
+        pendingItems.isEmpty() ? 1 : 0,
+        retryCount,
+        0,
+        0,
+        List.copyOf(failures));
+  }
+
+  /**
+   * Returns the successor of this writer's {@code checkpoint} that has only the items without a
+   * final outcome, if the others must be counted now. A shard soon forgets the outcomes of a
+   * generated key, and the next metadata leader would then not know them.
+   */
+  Optional<Checkpoint> findRemainder(Checkpoint checkpoint) {
+    Set<String> pendingIds = pendingItems.stream().map(WriteItem::documentId).collect(toSet());
+    return shardsReportForgottenOutcomes
+            && !pendingIds.isEmpty()
+            && pendingIds.size() < checkpoint.batch().size()
+        ? Optional.of(checkpoint.createRemainder(pendingIds))
+        : Optional.empty();
   }
 
   private void addOutcome(WriteItem item, WriteOutcome outcome) {

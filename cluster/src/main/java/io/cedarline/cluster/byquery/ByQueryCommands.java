@@ -134,7 +134,11 @@ final class ByQueryCommands {
 
     private ByQueryState advanceState(ByQueryState current) {
       Plan plan = Objects.requireNonNull(current.plan());
-      Checkpoint accepted = current.isStopped() ? current.checkpoint().createIdleSuccessor() : next;
+      // The items of a batch that has begun may be saved, so a stopped task still counts them.
+      Checkpoint accepted =
+          current.isStopped() && !next.continuesBatchOf(current.checkpoint())
+              ? current.checkpoint().createIdleSuccessor()
+              : next;
       if (plan.findReplay() == null) {
         return current.withCheckpoint(accepted, increment);
       }

@@ -66,7 +66,7 @@ final class ByQueryRunner {
   private volatile Deadline lease;
 
   private @Nullable BatchWriter writer;
-  private long writerCheckpointNumber = -1;
+  private Checkpoint writerCheckpoint = Checkpoint.INITIAL;
   private long driftCheckpointNumber = -1;
   private long batchStartNanos;
   private int lastBatchSize;
@@ -186,16 +186,23 @@ final class ByQueryRunner {
    */
   private CompletableFuture<Void> writeBatch(ByQueryState state, Plan plan, ClusterState cluster) {
     Checkpoint checkpoint = state.checkpoint();
-    if (writer == null || writerCheckpointNumber != checkpoint.number()) {
+    if (writer == null || writerCheckpoint.number() != checkpoint.number()) {
+      if (!checkpoint.continuesBatchOf(writerCheckpoint)) {
+        batchStartNanos = clock.getNanoTime();
+        lastBatchSize = checkpoint.batch().size();
+      }
       writer = new BatchWriter(clock, documents, state, cluster.featureLevel());
-      writerCheckpointNumber = checkpoint.number();
-      batchStartNanos = clock.getNanoTime();
-      lastBatchSize = checkpoint.batch().size();
+      writerCheckpoint = checkpoint;
     }
+    BatchWriter batchWriter = writer;
     CompletableFuture<Optional<List<Match>>> nextPage =
         readPage(state, plan, cluster).handle((page, _) -> Optional.ofNullable(page));
-    return writer
+    return batchWriter
         .writePendingItems()
+        .exceptionallyCompose(
+            failure ->
+                submitRemainder(batchWriter, checkpoint)
+                    .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
         .thenCombineAsync(
             nextPage,
             (increment, page) ->
@@ -210,6 +217,13 @@ final class ByQueryRunner {
                         .orElseGet(checkpoint::createIdleSuccessor)),
             executor)
         .thenCompose(step -> step);
+  }
+
+  private CompletableFuture<Void> submitRemainder(BatchWriter batchWriter, Checkpoint checkpoint) {
+    return batchWriter
+        .findRemainder(checkpoint)
+        .map(remainder -> submitCheckpoint(batchWriter.getResult(), remainder))
+        .orElseGet(() -> completedFuture(null));
   }
 
   private CompletableFuture<List<Match>> readPage(

@@ -12,7 +12,6 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
-import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither a wrong clock nor the passing of time changes what a by-query task does. */
 class ByQueryTimeTest {
@@ -236,9 +236,27 @@ class ByQueryTimeTest {
     assertThat(result.changedCount()).isEqualTo(DOCUMENT_COUNT - 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchWithoutAKeySurvivesALongOutageOfOneShard(boolean isCancelled) {
+    ByQueryState.Result result =
+        runTaskBesideOutage(isCancelled, Duration.ofMinutes(12), Duration.ZERO);
+
+    assertThat(result.failures()).isEmpty();
+    assertThat(result.changedCount()).isEqualTo(isCancelled ? 2 * BATCH_SIZE : DOCUMENT_COUNT);
+  }
+
   @Test
-  @KnownIssue(id = "K23", message = "longer than its outcomes are kept")
-  void batchWithoutAKeySurvivesALongOutageOfOneShard() {
+  void batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup() {
+    assertThat(runTaskBesideOutage(false, Duration.ofSeconds(1), Duration.ofMinutes(12)).failures())
+        .isEmpty();
+  }
+
+  /**
+   * Kills a follower during the second batch, and the metadata leader {@code leaderDelay} later.
+   */
+  private static ByQueryState.Result runTaskBesideOutage(
+      boolean isCancelled, Duration leaderDelay, Duration restartDelay) {
     SimulatedCluster cluster = SimulatedCluster.start(1, 3);
     ByQueryFixture fixture =
         new ByQueryFixture(cluster, "{'settings':{'number_of_shards':3,'number_of_replicas':0}}");
@@ -246,16 +264,22 @@ class ByQueryTimeTest {
     String taskId = fixture.startTask(ALL);
     SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
     SimulatedNode follower =
-        cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(leader))
+            .toList()
+            .get(followerIndex);
     leader.getProcess().getByQuery().rethrottleTask(taskId, -1, TIMEOUT);
     cluster.awaitState(_ -> !fixture.getState(taskId).checkpoint().batch().isEmpty());
     follower.kill();
-    cluster.runFor(Duration.ofMinutes(12));
+    if (isCancelled) {
+      cluster.await(leader.getProcess().getByQuery().cancelTask(taskId, TIMEOUT));
+    }
+    cluster.runFor(leaderDelay);
     leader.kill();
+    cluster.runFor(restartDelay);
     leader.start();
     follower.start();
     cluster.awaitStartup();
-
-    assertThat(fixture.finishTask(taskId).failures()).isEmpty();
+    return fixture.finishTask(taskId);
   }
 }

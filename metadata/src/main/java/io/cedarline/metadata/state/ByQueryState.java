@@ -17,6 +17,7 @@ import io.cedarline.search.dependency.QueryDependencies;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.query.QueryParser;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -203,6 +204,18 @@ public record ByQueryState(
     /** Returns the next checkpoint at the same position, without a batch. */
     public Checkpoint createIdleSuccessor() {
       return new Checkpoint(number + 1, targetIndex, afterId, List.of(), "");
+    }
+
+    /** Returns the next checkpoint, with this one's key and its matches in {@code pendingIds}. */
+    public Checkpoint createRemainder(Set<String> pendingIds) {
+      List<Match> pending =
+          batch.stream().filter(match -> pendingIds.contains(match.id())).toList();
+      return new Checkpoint(number + 1, targetIndex, afterId, pending, generatedKey);
+    }
+
+    /** Returns whether this batch is what remains of that of {@code earlier}. */
+    public boolean continuesBatchOf(Checkpoint earlier) {
+      return !batch.isEmpty() && generatedKey.equals(earlier.generatedKey);
     }
   }
 
