@@ -3,6 +3,7 @@
 import { randomUUID } from 'node:crypto';
 
 const KEY_HEADER = 'idempotency-key';
+const BULK_PATH = /^\/?([^/?]+\/)?_bulk\/?(\?|$)/;
 const OUTCOME_UNKNOWN = {
   type: 'outcome_unknown_exception',
   reason: 'a resend got status 429, but an earlier attempt may have been applied',
@@ -26,7 +27,8 @@ function addKey(options, clientHeaders) {
  * write twice if an earlier attempt was applied.
  */
 function markUnknownOutcomes({ body, meta }) {
-  if (meta.attempts === 0 || body?.errors === false || !Array.isArray(body?.items)) {
+  const isResentBulk = meta.attempts > 0 && BULK_PATH.test(meta.request.params.path);
+  if (!isResentBulk || body?.errors === false || !Array.isArray(body?.items)) {
     return;
   }
   for (const item of body.items.flatMap(Object.values)) {

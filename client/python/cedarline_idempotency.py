@@ -1,5 +1,6 @@
 """Idempotency keys for opensearch-py: OpenSearch(hosts, transport_class=IdempotentTransport)."""
 
+import re
 import time
 import uuid
 from collections.abc import Mapping
@@ -9,6 +10,7 @@ from typing import Any
 from opensearchpy import Connection, Transport, TransportError
 
 _KEY_HEADER = "idempotency-key"
+_BULK_PATH = re.compile(r"/?([^/?]+/)?_bulk/?(\?|$)")
 _OUTCOME_UNKNOWN = {
     "type": "outcome_unknown_exception",
     "reason": "a resend got status 429, but an earlier attempt may have been applied",
@@ -42,7 +44,12 @@ class IdempotentTransport(Transport):
     """
 
     def perform_request(
-        self, *args: Any, headers: Mapping[str, str] | None = None, **kwargs: Any
+        self,
+        method: str,
+        url: str,
+        *args: Any,
+        headers: Mapping[str, str] | None = None,
+        **kwargs: Any,
     ) -> Any:
         keyed_headers = dict(headers or {})
         client_headers = self.kwargs.get("headers") or {}
@@ -51,13 +58,13 @@ class IdempotentTransport(Transport):
         kwargs["headers"] = keyed_headers
         _is_resent.set(False)
         try:
-            response = super().perform_request(*args, **kwargs)
+            response = super().perform_request(method, url, *args, **kwargs)
         except TransportError as error:
             if _is_resent.get() and error.status_code == 429:
                 details = {"error": _OUTCOME_UNKNOWN["reason"]}
                 raise TransportError(504, _OUTCOME_UNKNOWN["type"], details) from error
             raise
-        if _is_resent.get() and isinstance(response, dict):
+        if _is_resent.get() and _BULK_PATH.match(url) and isinstance(response, dict):
             _mark_unknown_outcomes(response)
         return response
 

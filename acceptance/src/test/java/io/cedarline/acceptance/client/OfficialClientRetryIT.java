@@ -22,7 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.message.BasicHeader;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -117,7 +119,7 @@ class OfficialClientRetryIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"JAVASCRIPT", "PYTHON"})
+  @EnumSource
   void theKeyOfAClientTakesPrecedence(Language language) throws Exception {
     assertThat(runClient(language, Operation.INDEX_WITH_CLIENT_KEY, true).keys())
         .containsExactly("own");
@@ -233,6 +235,10 @@ class OfficialClientRetryIT {
         ApacheHttpClient5TransportBuilder.builder(hosts)
             .setMapper(new JacksonJsonpMapper())
             .setAutomaticRetriesDisabled(!hasAutomaticRetries)
+            .setDefaultHeaders(
+                operation == Operation.INDEX_WITH_CLIENT_KEY
+                    ? new Header[] {new BasicHeader("idempotency-key", "own")}
+                    : new Header[0])
             .build()) {
       OpenSearchClient client =
           new OpenSearchClient(

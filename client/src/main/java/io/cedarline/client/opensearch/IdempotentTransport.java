@@ -2,7 +2,10 @@ package io.cedarline.client.opensearch;
 
 import io.cedarline.client.IdempotencyKeys;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -42,7 +45,8 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
     AtomicInteger attemptCount = new AtomicInteger();
     try {
       R response =
-          delegate.performRequest(request, endpoint, prepareOptions(options, attemptCount));
+          delegate.performRequest(
+              request, endpoint, prepareOptions(options, endpoint.headers(request), attemptCount));
       return markUnknownOutcomes(response, attemptCount.get());
     } catch (IOException | OpenSearchException e) {
       checkRejectedResend(e, attemptCount.get());
@@ -55,7 +59,8 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
       Q request, Endpoint<Q, R, E> endpoint, @Nullable TransportOptions options) {
     AtomicInteger attemptCount = new AtomicInteger();
     return delegate
-        .performRequestAsync(request, endpoint, prepareOptions(options, attemptCount))
+        .performRequestAsync(
+            request, endpoint, prepareOptions(options, endpoint.headers(request), attemptCount))
         .thenApply(response -> markUnknownOutcomes(response, attemptCount.get()))
         .exceptionallyCompose(
             failure -> {
@@ -65,7 +70,7 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
   }
 
   private boolean mayBeResent(int attemptCount) {
-    return attemptCount > 1 || AutomaticRetries.mayBeEnabled(delegate);
+    return attemptCount > 1 || TransportInternals.mayRetryAutomatically(delegate);
   }
 
   /** Throws a 504 in place of the 429 for a whole resent request. */
@@ -83,12 +88,19 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
   }
 
   private TransportOptions prepareOptions(
-      @Nullable TransportOptions requestOptions, AtomicInteger attemptCount) {
+      @Nullable TransportOptions requestOptions,
+      Map<String, String> requestHeaders,
+      AtomicInteger attemptCount) {
     ApacheHttpClient5Options options =
         convertOptions(Objects.requireNonNullElse(requestOptions, options()));
     ApacheHttpClient5Options.Builder builder = options.toBuilder();
-    if (options.headers().stream().noneMatch(each -> KEY_HEADER.equalsIgnoreCase(each.getKey()))) {
-      builder.addHeader(KEY_HEADER, IdempotencyKeys.generateKey());
+    if (findKey(options.headers()).isEmpty()) {
+      // The delegate does not send the headers of a generic request.
+      builder.addHeader(
+          KEY_HEADER,
+          findKey(requestHeaders.entrySet())
+              .or(() -> findKey(TransportInternals.listDefaultHeaders(delegate)))
+              .orElseGet(IdempotencyKeys::generateKey));
     }
     // The delegate creates one response consumer for each attempt.
     HttpAsyncResponseConsumerFactory factory = options.getHttpAsyncResponseConsumerFactory();
@@ -98,6 +110,13 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
           return factory.createHttpAsyncResponseConsumer();
         });
     return builder.build();
+  }
+
+  private static Optional<String> findKey(Collection<Map.Entry<String, String>> headers) {
+    return headers.stream()
+        .filter(header -> KEY_HEADER.equalsIgnoreCase(header.getKey()))
+        .map(Map.Entry::getValue)
+        .findFirst();
   }
 
   private static ApacheHttpClient5Options convertOptions(TransportOptions options) {

@@ -1,17 +1,36 @@
 package io.cedarline.client.opensearch;
 
 import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.hc.client5.http.impl.async.AsyncHttpRequestRetryExec;
+import org.apache.hc.core5.http.Header;
 import org.jspecify.annotations.Nullable;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5Transport;
 
-/** Detects whether HttpClient resends requests below a transport. No public API shows that. */
-final class AutomaticRetries {
-  private AutomaticRetries() {}
+/** Reads the settings of a transport that no public API shows. */
+final class TransportInternals {
+  private TransportInternals() {}
 
-  /** Also returns true for a library version whose private fields differ. */
-  static boolean mayBeEnabled(ApacheHttpClient5Transport transport) {
+  /** Returns no header for a library version whose private fields differ. */
+  static List<Map.Entry<String, String>> listDefaultHeaders(ApacheHttpClient5Transport transport) {
+    try {
+      return ((List<?>) Objects.requireNonNull(readField(transport, "defaultHeaders")))
+          .stream()
+              .map(Header.class::cast)
+              .map(header -> Map.entry(header.getName(), String.valueOf(header.getValue())))
+              .toList();
+    } catch (ReflectiveOperationException | RuntimeException e) {
+      return List.of();
+    }
+  }
+
+  /**
+   * Returns whether HttpClient resends requests below {@code transport}, and true for a library
+   * version whose private fields differ.
+   */
+  static boolean mayRetryAutomatically(ApacheHttpClient5Transport transport) {
     try {
       Object client = Objects.requireNonNull(readField(transport, "client"));
       for (Object element = readField(client, "execChain");
