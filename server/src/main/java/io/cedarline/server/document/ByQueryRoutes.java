@@ -108,7 +108,7 @@ public record ByQueryRoutes(
     return byQuery
         .startTask(
             parseRequest(request, type),
-            indices.createOpenLookup(),
+            indices::resolveWritable,
             new RestRequester(request),
             request.getParameters().getDuration("timeout", MetadataClient.DEFAULT_TIMEOUT))
         .thenCompose(

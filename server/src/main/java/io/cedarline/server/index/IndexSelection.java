@@ -69,10 +69,14 @@ public record IndexSelection(String expression, boolean ignoreUnavailable, boole
    * other expression gets a 409.
    */
   private List<IndexMetadata> resolveOpen(ClusterState state) {
+    return IndexNames.isPattern(expression) && !expression.contains(",")
+        ? resolve(state).stream().filter(index -> !index.restoring()).toList()
+        : resolveWritable(state);
+  }
+
+  /** As {@link #resolve}, but throws a 409 if any of the indices is being restored. */
+  public List<IndexMetadata> resolveWritable(ClusterState state) {
     List<IndexMetadata> indices = resolve(state);
-    if (IndexNames.isPattern(expression) && !expression.contains(",")) {
-      return indices.stream().filter(index -> !index.restoring()).toList();
-    }
     indices.forEach(IndexMetadata::requireOpen);
     return indices;
   }
