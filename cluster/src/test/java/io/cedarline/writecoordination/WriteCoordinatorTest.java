@@ -198,7 +198,7 @@ class WriteCoordinatorTest {
     followers.getFirst().start();
     assertThat(getVersion(awaitWrite(leader, "a", "appended"))).isEqualTo(2);
     assertThat(cluster.await(getDocument(leader, "items", "refused")))
-        .isEqualTo(new GetResult("items", "refused", null, null));
+        .isEqualTo(new GetResult("items", "refused", null, null, null));
   }
 
   @Test

@@ -62,9 +62,9 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
     public void complete(DocumentRead read, boolean uncertain) {
       switch (read) {
         case DocumentRead.Found(Document document) ->
-            results[position] = new GetResult(index.name(), id, document, null);
+            results[position] = new GetResult(index.name(), id, document, null, index);
         case DocumentRead.Missing _ ->
-            results[position] = new GetResult(index.name(), id, null, null);
+            results[position] = new GetResult(index.name(), id, null, null, null);
         // The margin lets the next attempt succeed although the document grows meanwhile.
         case DocumentRead.Deferred(int byteCount) ->
             deferredGets[position] =
@@ -96,7 +96,7 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
               ? new CedarlineException(
                   ErrorType.NO_QUORUM, "no shard leader answered the read before its timeout")
               : error;
-      results[position] = new GetResult(index.name(), id, null, failure);
+      results[position] = new GetResult(index.name(), id, null, failure, null);
     }
   }
 
@@ -203,7 +203,7 @@ record GetCoordinator(MetadataClient metadata, Fences fences, LeaderDirectory di
           Objects.requireNonNull(indices.get(item.index()));
       if (index.isCompletedExceptionally()) {
         CedarlineException failure = Failures.toCedarlineException(index.exceptionNow());
-        results[i] = new GetResult(item.index(), item.documentId(), null, failure);
+        results[i] = new GetResult(item.index(), item.documentId(), null, failure, null);
       } else {
         gets.add(
             new PendingGet(

@@ -157,7 +157,7 @@ class StaleNodeTest {
       }
       case "get" ->
           assertThat(cluster.await(TestDocuments.getDocument(stale, ALIAS, "d0")))
-              .isEqualTo(new GetResult("next", "d0", null, null));
+              .isEqualTo(new GetResult("next", "d0", null, null, null));
       default -> assertThat(cluster.await(TestSearches.countDocuments(stale, ALIAS))).isZero();
     }
   }
@@ -179,7 +179,8 @@ class StaleNodeTest {
 
     assertThat(cluster.await(stale.getDocuments().getDocuments(items, TIMEOUT, _ -> {})))
         .containsExactly(
-            new GetResult("next", "d0", null, null), new GetResult("unknown", "d0", null, null));
+            new GetResult("next", "d0", null, null, null),
+            new GetResult("unknown", "d0", null, null, null));
   }
 
   @Test

@@ -114,7 +114,10 @@ public final class GetRoutes {
     DocumentJson.writeResult(json, result, projection.getSourceFilter());
     Document document = result.document();
     if (document != null && !projection.fields().isEmpty()) {
-      IndexMetadata index = IndexNames.resolveSingle(metadata.getState(), result.indexName());
+      IndexMetadata resolved = Objects.requireNonNull(result.index());
+      // The document may follow a later mapping, and the index may have been deleted since the
+      // read.
+      IndexMetadata index = metadata.getState().findIndex(resolved.uuid()).orElse(resolved);
       try (MemoryAccount memory = pool.openThreadAccount("reading [stored_fields]")) {
         memory.reserve(JsonMemory.estimateTreeBytes(document.source()));
         new FieldReader(
