@@ -61,3 +61,7 @@ These options were compared by reading the code, and the first was then run. The
 It ends one case and causes two, so the default stays. An epoch begins up to 5 s after a load, which is between the pages of a client that loads and then searches.
 Growth below a factor of 1.25 begins none, so a new frequent term outranks a rare one for up to a day. Beginning an epoch after every write should end the second
 defect, but would make the first more frequent; that was not run.
+
+## Changes of the epoch
+
+`search/changed_epoch_between_pages_repeats_hits.py` is expected to fail. With `min_documents: 0`, a new epoch, a rollover and a full restart each repeated hits, although no matching document had changed.

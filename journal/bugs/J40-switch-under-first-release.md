@@ -42,3 +42,4 @@ that may hold outcomes of level 1, and gets a 422 if one has the same request wi
 
 It costs one read for each such index, and a 503 while one is unavailable, for twice the retention after the upgrade or the restore. Writes with a UUIDv7 key under a floor, and writes to an index's own name, pay nothing.
 A former write index that was deleted, or left out of the restore, cannot be asked. Test: `DerivedIdTest.undatedKeyIsRefusedIfAnUnlistedIndexOfLevelOneHasItsOutcome`.
+`upgrade/retry_of_level_1_writes_again_after_deletion.py` shows the deleted index, and is expected to fail.

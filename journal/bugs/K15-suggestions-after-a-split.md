@@ -18,3 +18,7 @@ A model found both among the limits that the manual admitted.
 - **Test.** `SearchBoxIT.skipDuplicatesFindsDocumentsBehindAThousandTexts`.
 - **Cost.** Up to `size` further rounds, only for searches that were incomplete.
 - **Rejected.** A cursor by score and text, because a node does not order equal weights by text before it stops.
+
+## Below feature level 4
+
+The bug remains there, because release 0.4.0 cannot read what the fix of `skip_duplicates` sends. `search/skip_duplicates_omits_options_at_level_3.py` is expected to fail: it gets one of three options.

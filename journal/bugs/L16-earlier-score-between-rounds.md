@@ -25,3 +25,7 @@ Its score is a function of ranks in all shards, which no node can compute again.
   Leasing for the whole `timeout` would instead keep 30 views of every edited shard open. Leases are now by reader and range, because the children of a split share a reader.
 - **Test:** `RequestViewsTest`, whose seven cases fail without the fix, and `search/edited_document_keeps_hybrid_score.py`: none of 1,327 hits was wrong.
 - **Cost:** The rounds of a `hybrid` search use no result cache, and a fault repeats all of them. It was not measured. `knn` keeps its own fix, because that keeps the cache.
+
+## Below feature level 4
+
+The bug remains there, because release 0.4.0 cannot read what the fix sends. `search/edited_document_keeps_hybrid_score_at_level_3.py` is expected to fail: 306 of 2,709 hits had the score of another version.

@@ -15,3 +15,4 @@ A model tester found it on real processes.
 - Fix: A deletion takes `token`, and is verified like a read. A reader whose common offset is deleted gets a 410. If the restored files lack the token's epoch, that offset is unknown, and the 409 says so.
 - Tests: `QueueDeletionTest.deletionByAnOffsetOfLostEventsIsRefused` and `readerIsToldThatTheEventsToReadAgainAreDeleted`.
 - Cost: none. A deletion without a token is unchecked, like a read without one.
+- Still open: that deletion drops unread events, and the next read with a token gets a 410. Requiring the token would refuse the programs that follow the released manual, which has none. `queue/queue_deletion_without_token_drops_unread_events.py` is expected to fail; its reader missed 40 of 341 events.

@@ -12,3 +12,7 @@ Found by a model tester of the fixes for aliases, on real processes; see [its fi
 - **Tests.** `PullDeliveryTest.everySliceKeepsTheStartOfItsLatestFirstRead`, `ReadStartsTest` and `feed/many_slices_get_unusable_cursors.py`.
 - **Cost.** About 25 bytes of shard state for each such cursor, up to 27 KB for a consumer with 1,024 slices of one shard. Each applied batch rewrites that state.
 - **Limit.** The state stays bounded, so a cursor can still get the 400 once that many later first reads have missed the shard.
+
+## Below feature level 4
+
+The bug remains there, because release 0.4.0 cannot read what the fix logs. `feed/many_slices_get_unusable_cursors_at_level_3.py` is expected to fail: 17 cursors got a 400.

@@ -15,3 +15,8 @@ Found by a model tester of operations; see [its findings](../findings/final-oper
 |---|---|
 | One part for all consumers in the backup | Earlier backups would not gain, and a consumer that is created during a backup is copied later. |
 | One set of recipients for each page | Consumers with different origins would end a page at every other event. |
+
+## Below feature level 4
+
+The bug remains there, because release 0.4.0 cannot read what the fix logs. `backup/restored_backlogs_multiply_at_level_3.py` is expected to fail: the restored log had 523 MiB, and 91 MiB at level 4.
+Its first version compared that with the source's 36 MiB of segments, and so failed its control. It now computes the size of one copy from the workload.

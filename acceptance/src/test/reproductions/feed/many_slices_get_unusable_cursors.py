@@ -27,9 +27,8 @@ def read_first_cursor(url: str, slice_id: int) -> str:
     return call_checked(url, "POST", READ_PATH, body)["cursor"]
 
 
-def main() -> str | None:
-    with Deployment() as deployment, ThreadPoolExecutor(32) as executor:
-        nodes = deployment.form_cluster(3)
+def read_slices_during_outages(nodes) -> str | None:
+    with ThreadPoolExecutor(32) as executor:
         settings = {"number_of_shards": 1, "number_of_replicas": 0}
         call_checked(nodes[0].url, "PUT", "/listings", {"settings": settings})
         call_checked(nodes[0].url, "PUT", "/_feed/audit", {"index": "listings"})
@@ -53,6 +52,11 @@ def main() -> str | None:
             if event_count != 500:
                 return f"outage {outage_number}: the slices have {event_count} of 500 events"
     return None
+
+
+def main() -> str | None:
+    with Deployment() as deployment:
+        return read_slices_during_outages(deployment.form_cluster(3))
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ BATCH_COUNT = 300
 SOURCE = {"text": "x" * (1 << 20)}
 
 
-def main():
+def read_across_restore(deletion_has_token):
     executable = os.environ.get("CEDARLINE_EXECUTABLE", "bin/cedarline")
     with Cluster(1, memory="3gb", cores=2, executable=executable) as cluster:
         url, queue = cluster.urls[0], cluster.queue
@@ -88,16 +88,18 @@ def main():
         path = f"/topics/pricing/events?before={position['offset']}"
         token = position.get("token")
         # The deletion proves its offset with the token, once the queue accepts that parameter.
-        status, response = send_request(queue["url"], "DELETE", f"{path}&token={token}")
+        token_parameter = f"&token={token}" if deletion_has_token else ""
+        status, response = send_request(queue["url"], "DELETE", path + token_parameter)
         if status == 400:
             status, response = send_request(queue["url"], "DELETE", path)
         print(f"DELETE {path}: {status} {response}")
         is_complete = read_to_end()
         if missing_count := len(set(event_ids) - received_ids):
             return (
-                f"a reader that sent every token missed {missing_count} of {len(event_ids)} events,"
+                f"the reader missed {missing_count} of {len(event_ids)} events,"
                 f" and {'no response reported' if is_complete else 'got an error for'} the gap"
             )
 
 
-run_reproduction(main)
+if __name__ == "__main__":
+    run_reproduction(lambda: read_across_restore(deletion_has_token=True))

@@ -36,9 +36,8 @@ def fetch_position_and_score(url):
     return hit["_source"]["position"], hit["_score"]
 
 
-def main():
-    with Deployment() as deployment, ThreadPoolExecutor() as executor:
-        url = deployment.form_cluster(1)[0].url
+def search_during_edits(url):
+    with ThreadPoolExecutor() as executor:
         mappings = {"properties": {"embedding": {"type": "knn_vector", "dimension": 2}}}
         call_checked(url, "PUT", "/listings", {"settings": {"knn": True}, "mappings": mappings})
         write_documents(url, "listings", [(f"L{n}", create_source(n)) for n in range(1, 5)])
@@ -66,4 +65,10 @@ def main():
     return None
 
 
-run_reproduction(main)
+def main():
+    with Deployment() as deployment:
+        return search_during_edits(deployment.form_cluster(1)[0].url)
+
+
+if __name__ == "__main__":
+    run_reproduction(main)
