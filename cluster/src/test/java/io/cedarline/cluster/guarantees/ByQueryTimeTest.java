@@ -264,10 +264,7 @@ class ByQueryTimeTest {
     String taskId = fixture.startTask(ALL);
     SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
     SimulatedNode follower =
-        cluster.getNodes().stream()
-            .filter(node -> !node.equals(leader))
-            .toList()
-            .get(followerIndex);
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
     leader.getProcess().getByQuery().rethrottleTask(taskId, -1, TIMEOUT);
     cluster.awaitState(_ -> !fixture.getState(taskId).checkpoint().batch().isEmpty());
     follower.kill();
