@@ -10,6 +10,17 @@ Found by a model's reading of the code. A model tester then saw a merge of compl
   Its 650,000 inputs of 200 characters ended a node of 0.4.0 with an `OutOfMemoryError`; with the fix the merge took 49 s. The unfixed node survived 400,000. These are single runs.
 - **Cost.** A large index of completions has more segments, and `_forcemerge` can leave more than it was asked to. A discarded filter is built again
   by the next search, which reads all keys of the segment.
-- **Still open.** A segment that 0.4.0 wrote has no attribute, and counts as 0 until it is rewritten. Extrapolating from newer segments was rejected:
-  one small segment with completions would limit all segments of an index that has few. The limit uses the index's average share of completions.
-  `upgrade/merge_of_earlier_completions_exhausts_heap.py` confirms it, and is expected to fail: such a `_forcemerge` ended an upgraded node with an `OutOfMemoryError`.
+
+The limit uses the index's average share of completions.
+
+## Segments of earlier releases
+
+A segment that 0.4.0 wrote has no attribute, and counted as 0 until it was rewritten. In `upgrade/merge_of_earlier_completions_exhausts_heap.py`,
+a `_forcemerge` ended an upgraded node with an `OutOfMemoryError`.
+
+- **Fix.** When an index opens, `CompletionFormat.measureUnrecordedFsts` takes the lengths of the FST files of such segments, also inside compound files.
+  The merge of `only_expunge_deletes` had the same gap in another form: it used the limit of the last other merge, and none after a start. It now computes its own.
+- **Test.** `HeapBoundedMergePolicyTest.completionsOfEarlierReleasesFitTheHeapOfAMerge` fails without the fix, with and without compound files. The script passes.
+- **Cost.** Opening an index reads the table of contents of each compound file without the attribute.
+- **Rejected.** Extrapolating from newer segments: one small segment with completions would limit all segments of an index that has few.
+  Measuring inside the merge policy: it runs under the writer's lock, and the node's directory reads a whole file to open it.

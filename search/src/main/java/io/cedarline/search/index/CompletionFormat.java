@@ -2,6 +2,10 @@ package io.cedarline.search.index;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.codecs.NormsProducer;
@@ -9,11 +13,14 @@ import org.apache.lucene.index.Fields;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfo;
+import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.search.suggest.document.Completion104PostingsFormat;
 import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 
@@ -25,9 +32,43 @@ final class CompletionFormat extends Completion104PostingsFormat {
   private static final String FST_BYTES_KEY = "cedarline.completion_fst_bytes";
   private static final String FST_EXTENSION = "lkp";
 
-  /** Returns 0 if {@code segment} has no completions, or was written by release 0.4.0. */
+  /**
+   * Returns 0 if {@code segment} has no completions, or was written by release 0.4.0 or earlier.
+   */
   static long getFstBytes(SegmentInfo segment) {
     return Long.parseLong(segment.getAttributes().getOrDefault(FST_BYTES_KEY, "0"));
+  }
+
+  /** Returns the size of the FSTs that {@link #getFstBytes} omits, by segment name. */
+  static Map<String, Long> measureUnrecordedFsts(SegmentInfos segments) throws IOException {
+    Map<String, Long> bytesBySegment = new HashMap<>();
+    for (SegmentCommitInfo segment : segments) {
+      if (getFstBytes(segment.info) == 0) {
+        bytesBySegment.put(segment.info.name, measureFstFiles(segment.info));
+      }
+    }
+    return bytesBySegment;
+  }
+
+  private static long measureFstFiles(SegmentInfo segment) throws IOException {
+    if (!segment.getUseCompoundFile()) {
+      return measureFstFiles(segment.dir, segment.files());
+    }
+    try (Directory compound =
+        segment.getCodec().compoundFormat().getCompoundReader(segment.dir, segment)) {
+      return measureFstFiles(compound, List.of(compound.listAll()));
+    }
+  }
+
+  private static long measureFstFiles(Directory directory, Collection<String> fileNames)
+      throws IOException {
+    long byteCount = 0;
+    for (String name : fileNames) {
+      if (IndexFileNames.matchesExtension(name, FST_EXTENSION)) {
+        byteCount += directory.fileLength(name);
+      }
+    }
+    return byteCount;
   }
 
   /** Reads the files of the FSTs whole, which Lucene's {@code checkIntegrity} leaves out. */

@@ -31,9 +31,13 @@ final class HeapBoundedMergePolicy extends FilterMergePolicy {
   private final TieredMergePolicy tiers;
   private final double maxSegmentMegabytes;
   private final long maxHeapBytes;
+  private final Map<String, Long> unrecordedFstBytes;
 
-  HeapBoundedMergePolicy(TieredMergePolicy tiers, long maxHeapBytes) {
+  /** {@code unrecordedFstBytes} is {@link CompletionFormat#measureUnrecordedFsts} of the index. */
+  HeapBoundedMergePolicy(
+      TieredMergePolicy tiers, long maxHeapBytes, Map<String, Long> unrecordedFstBytes) {
     super(tiers);
+    this.unrecordedFstBytes = unrecordedFstBytes;
     this.tiers = tiers;
     this.maxHeapBytes = maxHeapBytes;
     maxSegmentMegabytes = tiers.getMaxMergedSegmentMB();
@@ -43,7 +47,10 @@ final class HeapBoundedMergePolicy extends FilterMergePolicy {
   private int limitSegmentSize(SegmentInfos segments) throws IOException {
     long heapBytes = 0;
     for (SegmentCommitInfo segment : segments) {
-      heapBytes += BYTES_PER_FST_BYTE * CompletionFormat.getFstBytes(segment.info);
+      heapBytes +=
+          BYTES_PER_FST_BYTE
+              * unrecordedFstBytes.getOrDefault(
+                  segment.info.name, CompletionFormat.getFstBytes(segment.info));
       long connectionCount = VectorFormat.getConnectionCount(segment.info);
       if (connectionCount > 0) {
         heapBytes +=
@@ -93,5 +100,12 @@ final class HeapBoundedMergePolicy extends FilterMergePolicy {
       throws IOException {
     return super.findForcedMerges(
         segments, Math.max(maxSegmentCount, limitSegmentSize(segments)), candidates, context);
+  }
+
+  @Override
+  public MergeSpecification findForcedDeletesMerges(SegmentInfos segments, MergeContext context)
+      throws IOException {
+    limitSegmentSize(segments);
+    return super.findForcedDeletesMerges(segments, context);
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -117,11 +118,16 @@ final class LuceneSearchIndex implements SearchIndex {
                 new VerifyingDirectory(FSDirectory.open(path)), freeCacheBytes));
     IndexWriter writer = null;
     try {
-      CommitData lastCommit =
-          DirectoryReader.indexExists(directory)
-              ? CommitData.parse(SegmentInfos.readLatestCommit(directory).getUserData())
-              : CommitData.NONE;
-      writer = new IndexWriter(directory, createConfig(options, mergeLimiter));
+      CommitData lastCommit = CommitData.NONE;
+      Map<String, Long> unrecordedFstBytes = Map.of();
+      if (DirectoryReader.indexExists(directory)) {
+        // Block checksums would read each compound file whole, for a look at its table of contents.
+        SegmentInfos segments =
+            SegmentInfos.readLatestCommit(VerifyingDirectory.skipVerification(directory));
+        lastCommit = CommitData.parse(segments.getUserData());
+        unrecordedFstBytes = CompletionFormat.measureUnrecordedFsts(segments);
+      }
+      writer = new IndexWriter(directory, createConfig(options, mergeLimiter, unrecordedFstBytes));
       return new LuceneSearchIndex(
           id, path, commitLock, writer, bufferBudget, options.helperPool(), warmer, lastCommit);
     } catch (IOException | RuntimeException | InternalError e) {
@@ -130,14 +136,16 @@ final class LuceneSearchIndex implements SearchIndex {
     }
   }
 
-  private static IndexWriterConfig createConfig(LuceneOptions options, MergeLimiter mergeLimiter) {
+  private static IndexWriterConfig createConfig(
+      LuceneOptions options, MergeLimiter mergeLimiter, Map<String, Long> unrecordedFstBytes) {
     IndexWriterConfig config = new IndexWriterConfig();
     config.setCodec(new SearchCodec());
     config.setParentField(MetadataFields.BLOCK_END);
     config.setRAMBufferSizeMB(options.ramBufferMegabytes());
     config.setMergeScheduler(mergeLimiter.createScheduler());
     config.setMergePolicy(
-        new HeapBoundedMergePolicy(new SizedMergePolicy(), options.getMergeHeapBytes()));
+        new HeapBoundedMergePolicy(
+            new SizedMergePolicy(), options.getMergeHeapBytes(), unrecordedFstBytes));
     // A refresh runs on a shared pool, so it must not wait for merges.
     config.setMaxFullFlushMergeWaitMillis(0);
     // A commit is valid only with its log index.
