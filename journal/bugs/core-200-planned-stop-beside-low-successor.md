@@ -1,13 +1,12 @@
-# core-200: a planned stop beside a full voter does not hand over if the successor is below 512 MiB
+# core-200: a planned stop beside a full voter did not hand over if the successor was below 512 MiB
 
-Open. A model tester found it on real processes. The cause was read in the code, and the script is expected to fail.
+Found by a model tester on real processes, with `disks/planned_stop_beside_low_successor.py`. It was a gap in e7d57cc6; 0.4.0 fails too.
 
-- Severity: medium-low (no gets, searches or feeds while the node is stopped; no loss). A gap in e7d57cc6, not a regression: 0.4.0 fails too.
-  It has J29's effect, but the README now limits J29 to a leader that "crashes or is killed". The runbook does say to stop no other node.
-- Promise: docs/storage.md#full-disk ("A leader that is stopped with SIGTERM beside a voter below 512 MiB first hands over"), L7.
-- Trigger: n2 is full and lags, n1 has 400 MiB, and n0, which therefore leads every shard, gets SIGTERM.
-- Cause: `Leader.startTransfer` returns false if `getOwnFitness().isBetterThan(progress.getFitness())`, and `ReplicaHandle.prepareStop` then
-  returns at once. Read in the code: it also returns at once if a transfer is running, and never repeats one that timed out. A fix must keep
-  `transferIfStalled` on n1 from returning the leadership to the stopping node.
-- Script: `disks/planned_stop_beside_low_successor.py` (2 of 2 runs; `--control` leaves n1 1 GiB and passes).
-- `VIOLATION: 15 s after SIGTERM of n0, although two nodes run: ['GET /listings/_doc/L1?timeout=3s: 503', 'POST /listings/_search?timeout=3s: 503', 'POST /_feed/audit/_read: unavailable_ranges']`
+- **Symptom.** n2 is full and lags, n1 has 400 MiB, and n0, which therefore leads every shard, gets SIGTERM. Gets, searches and feeds get 503 until it returns. Nothing is lost.
+- **Cause.** `Leader.startTransfer` refuses a successor that is less fit than the leader, and `ReplicaHandle.prepareStop` then returned at once.
+  It also returned if a transfer was in progress, and never repeated one that timed out.
+- **Fix.** A replica that is about to stop reports the lowest fitness, `BLOCKED`, which every release reads. Any voter may then take over, and none returns the leadership.
+  `prepareStop` repeats the transfer until a later term has committed. Among successors below 512 MiB it chooses the one with the most space; before, a full one could win the tie.
+- **Test.** `DiskFaultTest.stoppedLeaderHandsOverToALowDiskBesideAFullOne` fails without the fix. The script and its control pass. No test covers the repetition or the tie.
+- **Cost.** A stop beside a voter below 512 MiB can take its full 3 s where a refused transfer ended it at once.
+- **Rejected.** A flag that makes `startTransfer` ignore fitness: `transferIfStalled` on n1 would return the leadership to the stopping node.

@@ -11,7 +11,7 @@ public enum LeaderFitness {
   LOW_DISK(2),
   /** Its disk may soon accept no entry. */
   FULL_DISK(3),
-  /** It cannot apply committed entries. */
+  /** It cannot apply committed entries, or is about to stop. */
   BLOCKED(1);
 
   private static final List<LeaderFitness> ALL = List.of(values());

@@ -146,8 +146,23 @@ class DiskFaultTest {
   void shardThatHasWrittenPastAFullVoterServesReadsAfterItsLeaderIsStopped() {
     limitUsableSpace(selectNode(false), 0);
     fixture.saveDocuments("d", 400, SOURCE);
-    SimulatedNode leader = selectNode(true);
 
+    stopLeaderAndAssertReads();
+  }
+
+  @Test
+  void stoppedLeaderHandsOverToALowDiskBesideAFullOne() {
+    List<SimulatedNode> followers = selectMajority(false);
+    limitUsableSpace(followers.getLast(), 0);
+    fixture.saveDocuments("d", 400, SOURCE);
+    limitUsableSpace(followers.getFirst(), MIN_USABLE_BYTES * 3 / 4);
+    cluster.runFor(SETTLE_DURATION);
+
+    stopLeaderAndAssertReads();
+  }
+
+  private void stopLeaderAndAssertReads() {
+    SimulatedNode leader = selectNode(true);
     cluster.await(leader.getProcess().close());
     leader.kill();
     cluster.runFor(SETTLE_DURATION);

@@ -82,9 +82,11 @@ final class FollowerMonitor {
     return quorumUsableDiskBytes;
   }
 
-  private boolean hasDiskSpace(FollowerStatus follower) {
-    return listener.getUsableDiskBytes(follower.replicaId().node())
-        >= context.settings().minUsableDiskBytes();
+  /** All disks with enough space for client writes count as equal. */
+  private long getCappedUsableBytes(FollowerStatus follower) {
+    return Math.min(
+        listener.getUsableDiskBytes(follower.replicaId().node()),
+        context.settings().minUsableDiskBytes());
   }
 
   boolean hasVoterWithoutSpace() {
@@ -122,7 +124,9 @@ final class FollowerMonitor {
         .filter(
             status ->
                 status.current() && replica.getGroup().getMembership().isVoter(status.replicaId()))
-        .max(Comparator.comparing(this::hasDiskSpace).thenComparingLong(FollowerStatus::matchIndex))
+        .max(
+            Comparator.comparingLong(this::getCappedUsableBytes)
+                .thenComparingLong(FollowerStatus::matchIndex))
         .map(FollowerStatus::replicaId);
   }
 }

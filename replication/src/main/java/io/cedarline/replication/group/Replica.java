@@ -67,6 +67,7 @@ public final class Replica {
   private @Nullable StateMachineRunner runner;
   private @Nullable RaftMessage lastResponse;
   private boolean keepAliveResponseDue;
+  private boolean isStopPlanned;
   private long ticksSinceAppend;
   private volatile boolean stopped;
 
@@ -331,9 +332,15 @@ public final class Replica {
     return message instanceof RaftMessage.Append append && append.isKeepAlive();
   }
 
+  /** Lets any voter take over the leadership, and keeps it from returning before the stop. */
+  void markStopPlanned() {
+    isStopPlanned = true;
+    raft.setFitness(computeFitness());
+  }
+
   /** Writes continue while a quorum has space, so a low disk may soon accept no entry. */
   private LeaderFitness computeFitness() {
-    if (runner == null || runner.isBlocked()) {
+    if (isStopPlanned || runner == null || runner.isBlocked()) {
       return LeaderFitness.BLOCKED;
     }
     long usableBytes = context.logStore().getUsableBytes();

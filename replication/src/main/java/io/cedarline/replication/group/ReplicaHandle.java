@@ -64,19 +64,23 @@ public final class ReplicaHandle {
    */
   public CompletableFuture<Void> prepareStop() {
     return composeOnLoop(
-            () ->
-                followers.hasVoterWithoutSpace()
-                        && followers.findSuccessor().map(raft::transferLeadership).orElse(false)
-                    ? awaitCommitAfter(raft.getTerm(), MAX_HANDOVER_POLL_COUNT)
-                    : CompletableFuture.completedFuture(null))
+            () -> {
+              replica.markStopPlanned();
+              return followers.hasVoterWithoutSpace() && followers.findSuccessor().isPresent()
+                  ? handOverTerm(raft.getTerm(), MAX_HANDOVER_POLL_COUNT)
+                  : CompletableFuture.completedFuture(null);
+            })
         .exceptionally(_ -> null);
   }
 
-  private CompletableFuture<Void> awaitCommitAfter(long term, int pollCount) {
-    return pollCount == 0 || log.getTerm(raft.getCommitIndex()) > term
-        ? CompletableFuture.completedFuture(null)
-        : Futures.delay(replica.getLoop(), HANDOVER_POLL_INTERVAL)
-            .thenCompose(_ -> composeOnLoop(() -> awaitCommitAfter(term, pollCount - 1)));
+  /** Repeats the transfer, because it may time out, or be refused while another is in progress. */
+  private CompletableFuture<Void> handOverTerm(long term, int pollCount) {
+    if (pollCount == 0 || log.getTerm(raft.getCommitIndex()) > term) {
+      return CompletableFuture.completedFuture(null);
+    }
+    followers.findSuccessor().ifPresent(raft::transferLeadership);
+    return Futures.delay(replica.getLoop(), HANDOVER_POLL_INTERVAL)
+        .thenCompose(_ -> composeOnLoop(() -> handOverTerm(term, pollCount - 1)));
   }
 
   public CompletableFuture<ReplicaId> addMember(NodeId node, boolean isSearchReplica) {
