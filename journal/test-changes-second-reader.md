@@ -144,3 +144,15 @@ marked as an expected failure. `stream_of_new_fields_starves_nodes.py` has the s
 
 27b2b949 deletes `percolate_hit_of_earlier_index_scores_one.py`, which was also new. Its control needed the undone fix, and `PercolatorTest` shows K16.
 The changes up to 1a3a43a8 (`LoadRepeatIT`, `LoadMappingsTest`, `StaleNodeTest`, `BackupJsonTest`) add cases, and keep the former ones.
+
+## The changes from 1a3a43a8 on
+
+Another model, which wrote none of these, read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ByQueryRestoreTest.taskOfADeletedCopyDoesNotRunAgainInARestoredSource` (operations-131) | Expects a 422, where it expected the first task's id. | As strict, for a narrower contract. The faults are the same, and a second run still fails it. After the deletion, the state cannot be told from that of core-211, in which the first result is a wrong answer, so the old expectation required that bug. No test returns the first result for this history any more. The manual and the entry of operations-131 had not followed; they do now. |
+| `support/two_names_support.py` | Holds the body of `upgrade_refuses_retry_of_bulk_with_two_names.py`. | As strict. The steps and the comparison are identical, and that script passes the former price of 2. The price 1 is a new expected failure. |
+| `FeedProcessorTest.readLeavesSlowNodesForAFastOne` | Runs with one and with three slow nodes. | Stricter, with the same limits. It closes that gap of the previous reading. |
+| `isolated_minority_confirms_fast_clocks.py`, `CommonClockStepTest` | Binds a loop variable; gains tests. | The same steps; stricter. |
+| `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfOneShard` (K23) | Is no longer an expected failure. | Stricter. It has the same seed, faults and 12 minutes, and also checks the count and a cancelled task. |

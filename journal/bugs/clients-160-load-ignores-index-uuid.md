@@ -6,3 +6,4 @@ Found by a model tester of the connectors, on real processes of release 0.4.0.
 - **Cause.** `Item` replaced the value by the UUID of the loaded index.
 - **Fix.** The loader no longer replaces it, since a8e914d1.
 - **Tests.** `LoadRepeatIT`, and `load/load_ignores_index_uuid_of_action.py`.
+- **Cost.** A file whose actions name another `index_uuid` no longer loads into this index.

@@ -19,3 +19,4 @@ If both indices were restores already, the backup did not say which was the late
 - Rejected on paper: the creation time in the source cluster. A second restore of both replaces it with one that follows the order of their names.
 - Tests: `RestoreLineageTest.twoRestoresKeepTheirOrderAfterOneRestoreOfBoth` and `backup/copy_of_restored_index_does_not_apply_lost_write.py`. Both failed without the fix.
 - Cost: one number in the manifest and in the index's metadata. A backup from below level 4 lacks it, and keeps the bug.
+  `backup/copy_of_restored_index_does_not_apply_lost_write_at_level_3.py` shows that, and is expected to fail.

@@ -10,4 +10,4 @@ A model tester found it on real processes.
 - `VIOLATION: the retry of a completed task got 200, and ran again in the source of the copy: 17 delete events, 7 of them for documents written after the first request`
 - Fix: An index that existed before the task replaces one of its indices only if it is known to be the later one. That replaces the check for a successor that still exists.
 - Test: `ByQueryRestoreTest.taskOfADeletedCopyDoesNotRunAgainInARestoredSource`, which failed without the fix.
-- Cost: if the task's copy is deleted and the alias moves to another copy from before the task, the retry gets the first result, as after any switch.
+- Cost: this fix returned the first result also for a copy that lacked the task's changes, which became [core-211](core-211-retry-skips-restore.md). Since 293a4b6a, both retries get a 422 and need a new key.

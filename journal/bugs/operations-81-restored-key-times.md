@@ -9,3 +9,4 @@ Found by a model tester of the fixes since 0.4.0, on real processes.
 - **Rejected on paper.** Raising the bound when a `Restore` is applied: replicas of 0.4.0 would reach another state from the same entry.
 - **Tests.** `BackupTest.keyTimeBoundCoversRestoredKeysThatAreDatedAfterTheRestore`, and `retries/deletion_of_restored_index_forgets_key_times.py`.
 - **Limit.** An index that an earlier release restored keeps its low bound, which matters until real time has passed the key's date.
+- **Cost.** One more log record for each such outcome of a restore.

@@ -8,3 +8,4 @@ Found by a model tester of the fixes since 0.4.0, on real processes.
 - **Rejected on paper.** Ending it for any restore, as level 3 does. The state lists the UUIDs of the last 1,000 deleted indices, which excludes the backups of all others.
 - **Tests.** `WriteHistoryPlannerTest.floorFromTheThirdLevelEndsWithTheRestoreOfADeletedIndex`, and `upgrade/restore_after_raise_refuses_lost_write.py`.
 - **Limit.** Level 3 does not record which name a deleted UUID had. The restore of another deleted index under that name ends the floor too, as it did before the raise.
+- **Cost.** The raise stores one `Deletion` for each such name, in a form that only level 4 has.

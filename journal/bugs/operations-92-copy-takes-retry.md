@@ -5,3 +5,5 @@ a copy from `restore --as`, and finished it there.
 
 An imported task now records that its index was renamed, and then answers only a request that names that index. The retry gets a 422.
 The test is `ByQueryRestoreTest.copyDoesNotTakeTheRetryForARecreatedIndex`.
+
+**Cost.** One more field of an imported task, which exists only from feature level 4.

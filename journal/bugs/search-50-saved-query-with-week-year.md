@@ -4,3 +4,5 @@ A model tester found this regression of the fix of J22. A saved query is indexed
 
 An index with a `percolator` field now keeps the earlier reading until its `analysis_version` is 3, which needs feature level 4. Other indices store no bound, so they differ only while nodes of
 0.4.0 run. The test is `LoneWeekYearTest.indexWithSavedQueriesKeepsTheReadingOfItsVersion`.
+
+**Cost.** Such an index reads `YYYY` as the week-based year until a rollover to version 3.

@@ -12,9 +12,9 @@ from cluster import CONTROL, run_reproduction
 WRITE = ("PUT", "/listings/_doc/K1", {"price": 1}, {"Idempotency-Key": "edit-1"})
 
 
-def main(restores_source=False):
+def main(restores_source=False, form_source=Deployment.form_cluster):
     with Deployment() as deployment:
-        source = deployment.form_cluster(1)[0]
+        source = form_source(deployment, 1)[0]
         url, first, second = (
             source.url,
             deployment.directory / "first",
