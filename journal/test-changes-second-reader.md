@@ -156,3 +156,5 @@ Another model, which wrote none of these, read them.
 | `FeedProcessorTest.readLeavesSlowNodesForAFastOne` | Runs with one and with three slow nodes. | Stricter, with the same limits. It closes that gap of the previous reading. |
 | `isolated_minority_confirms_fast_clocks.py`, `CommonClockStepTest` | Binds a loop variable; gains tests. | The same steps; stricter. |
 | `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfOneShard` (K23) | Is no longer an expected failure. | Stricter. It has the same seed, faults and 12 minutes, and also checks the count and a cancelled task. |
+| `OfficialClientRetryIT.theKeyOfAClientTakesPrecedence` | Also runs for Java. | Stricter. |
+| `DiskFaultTest`, `HeapBoundedMergePolicyTest`, `RestoreLineageTest`, `RestoreTest`, `StaleNodeTest`, `WriteCoordinatorTest` | Move steps to helper methods, or follow new parameters. | The same steps and assertions. |
