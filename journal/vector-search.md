@@ -83,7 +83,7 @@ filter such as `status: active` is never listed in full.
 
 The first version fell back to a scan only when a traversal grew long or found too few matches. A test with inner products and matches far from the query then had a recall of 0.07 with a full
 page: the traversal ended early, among a few matches that it could reach. Now a node also scans if matches are four times rarer among the tested nodes than overall. Such a search
-pays for both, in time linear in its matches.
+pays for both, in time linear in its matches. [K17](bugs/K17-recall-with-a-far-filter.md) then applied that ratio to each rank.
 
 ## Ranks belong to the coordinator
 

@@ -29,12 +29,8 @@ public final class NeighborSearch {
   /** A traversal costs as much as scanning this many vectors for each node that it expands. */
   private static final int EXPANSION_COST = 32;
 
-  /**
-   * Its entries in the set of visited nodes and in the frontier, both of which grow by doubling.
-   */
-  private static final int BYTES_PER_VISIT = 32;
-
-  private static final int MAX_DENSITY_RATIO = 4;
+  /** Its entries in the set of visited nodes, the frontier and {@link MatchDensity}. */
+  private static final int BYTES_PER_VISIT = 40;
 
   /** The time limit and the memory are checked after this many vectors. */
   private static final int VISITS_PER_CHECK = 4096;
@@ -47,6 +43,7 @@ public final class NeighborSearch {
   private final QueryTimeout timeout;
   private final MemoryReservation memory;
   private final BestNeighbors results;
+  private final MatchDensity density = new MatchDensity();
 
   /** By the ordinal of the leaf; null for a segment without vectors. */
   private final @Nullable SegmentSearch[] searchesByLeaf;
@@ -89,7 +86,8 @@ public final class NeighborSearch {
             ? residentVectors
             : StoredVectors.openField(leaf.reader(), field.getLuceneName());
     if (vectors != null) {
-      SegmentSearch search = new SegmentSearch(leaf, vectors, field, target, filter, results);
+      SegmentSearch search =
+          new SegmentSearch(leaf, vectors, field, target, filter, results, density);
       searchesByLeaf[leaf.ord] = search;
       searches.add(search);
       vectorCount += search.getVectorCount();
@@ -146,9 +144,7 @@ public final class NeighborSearch {
    * guide to them.
    */
   private boolean areMatchesElsewhere() throws IOException {
-    double matchedCount = searches.stream().mapToLong(SegmentSearch::getMatchedCount).sum();
-    long testedCount = searches.stream().mapToLong(SegmentSearch::getTestedCount).sum();
-    double limit = MAX_DENSITY_RATIO * vectorCount * matchedCount / testedCount;
+    double limit = vectorCount * density.computeMaxMatchShare(candidateCount);
     return limit < vectorCount && filter.countMatches((int) limit) > limit;
   }
 

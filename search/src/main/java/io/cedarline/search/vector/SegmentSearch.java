@@ -41,6 +41,7 @@ final class SegmentSearch {
   private final RandomVectorScorer scorer;
   private final CandidateFilter filter;
   private final BestNeighbors results;
+  private final MatchDensity density;
   private final int[] nodes = new int[BATCH_SIZE];
   private final IntHashSet visitedNodes = new IntHashSet();
   private final NeighborQueue frontier = new NeighborQueue(BATCH_SIZE, true);
@@ -49,8 +50,6 @@ final class SegmentSearch {
   private BestNeighbors nearestNodes = new BestNeighbors(1);
 
   private int pendingCount;
-  private int testedCount;
-  private int matchedCount;
 
   SegmentSearch(
       LeafReaderContext leaf,
@@ -58,23 +57,16 @@ final class SegmentSearch {
       VectorFieldType field,
       float[] target,
       CandidateFilter filter,
-      BestNeighbors results)
+      BestNeighbors results,
+      MatchDensity density)
       throws IOException {
     this.leaf = leaf;
     this.vectors = vectors;
     this.filter = filter;
     this.results = results;
+    this.density = density;
     values = vectors.openValues();
     scorer = SCORERS.getRandomVectorScorer(field.getSimilarity(), values, target);
-  }
-
-  /** Returns how many nodes were near enough to be tested against the filter. */
-  int getTestedCount() {
-    return testedCount;
-  }
-
-  int getMatchedCount() {
-    return matchedCount;
   }
 
   int getVectorCount() {
@@ -188,9 +180,9 @@ final class SegmentSearch {
   private void collectNode(int node, float score) throws IOException {
     if (score > results.getMinScore()) {
       int document = values.ordToDoc(node);
-      testedCount++;
-      if (filter.isMatch(leaf.ord, document)) {
-        matchedCount++;
+      boolean isMatch = filter.isMatch(leaf.ord, document);
+      density.addTestedNode(score, isMatch);
+      if (isMatch) {
         results.addNeighbor(leaf.docBase + document, score);
       }
     }
