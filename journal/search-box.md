@@ -7,7 +7,7 @@ Suggesters got a 400, and a new synonym needed a rollover of the whole index.
 ## A suggestion is a search
 
 A section of suggestions in each node's reply would have needed a second merge, a second fetch and a new wire format. Instead each entry runs as a search of its own, whose hits are the
-options. It inherits retries, splits, points in time and `_source`, and `skip_duplicates` is the coordinator's collapse. The cost is one fan-out for each entry.
+options. It inherits retries, splits, points in time and `_source`, and `skip_duplicates` is the coordinator's collapse, with [fallback inputs](bugs/search-91-skip-duplicates-hides-document.md). The cost is one fan-out for each entry.
 
 ## Lucene's suggester can lose matches
 

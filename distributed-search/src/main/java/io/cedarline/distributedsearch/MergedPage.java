@@ -3,7 +3,9 @@ package io.cedarline.distributedsearch;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import io.cedarline.distributedsearch.NodeAnswer.Candidate;
+import io.cedarline.search.execution.CompletionHits;
 import io.cedarline.search.execution.Hit;
+import io.cedarline.search.query.QueryNode;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.sort.SortClause;
 import java.util.ArrayList;
@@ -36,6 +38,9 @@ record MergedPage(
                   ? order
                   : first.answer().getIndex().name().compareTo(second.answer().getIndex().name());
             });
+    if (request.query() instanceof QueryNode.Completion && request.collapse() != null) {
+      return mergeDistinctCompletions(request.size(), answers, heads);
+    }
     answers.forEach(answer -> addCandidate(answer, 0, heads));
     Set<JsonNode> groups = new HashSet<>();
     List<Candidate> best = new ArrayList<>();
@@ -53,6 +58,32 @@ record MergedPage(
     }
     return new MergedPage(
         best.subList(Math.min(request.from(), best.size()), best.size()), heads.peek(), exhausted);
+  }
+
+  /**
+   * A document whose text is taken competes again with its next input. No answer is truncated,
+   * because the search collapses.
+   */
+  private static MergedPage mergeDistinctCompletions(
+      int size, List<NodeAnswer> answers, PriorityQueue<Candidate> candidates) {
+    for (NodeAnswer answer : answers) {
+      for (int rank = 0; rank < answer.getResult().hits().size(); rank++) {
+        candidates.add(new Candidate(answer, rank));
+      }
+    }
+    Set<JsonNode> usedTexts = new HashSet<>();
+    List<Candidate> best = new ArrayList<>();
+    while (!candidates.isEmpty() && best.size() < size) {
+      Candidate next = candidates.remove();
+      if (usedTexts.add(normalizeGroupKey(next.hit()))) {
+        best.add(
+            new Candidate(next.answer(), next.rank(), CompletionHits.removeFallbacks(next.hit())));
+      } else {
+        CompletionHits.findFallback(next.hit())
+            .ifPresent(hit -> candidates.add(new Candidate(next.answer(), next.rank(), hit)));
+      }
+    }
+    return new MergedPage(best, candidates.peek(), List.of());
   }
 
   /** Returns whether the hit at {@code index} precedes a document of another index that ties. */

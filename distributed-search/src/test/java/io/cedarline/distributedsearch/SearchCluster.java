@@ -55,7 +55,7 @@ final class SearchCluster implements AutoCloseable {
   private static final IndexDefinition DEFINITION =
       TestSchemas.createSchema(
 """
-{'properties':{'rank':{'type':'long'},'revision':{'type':'long'},
+{'properties':{'rank':{'type':'long'},'revision':{'type':'long'},'phrase':{'type':'completion'},
  'price':{'type':'long'},'tag':{'type':'keyword'},'title':{'type':'text'}}}
 """)
           .getDefinition();
@@ -298,9 +298,14 @@ final class SearchCluster implements AutoCloseable {
 
   CompletableFuture<SearchResponse> startSearch(
       SearchNode coordinator, String body, SearchOptions options) {
+    return startSearch(coordinator, SearchRequest.parse(TestSchemas.parseJson(body), 0), options);
+  }
+
+  CompletableFuture<SearchResponse> startSearch(
+      SearchNode coordinator, SearchRequest request, SearchOptions options) {
     return coordinator.service.search(
         current -> IndexNames.resolveAll(current, DEFINITION.name(), false),
-        SearchRequest.parse(TestSchemas.parseJson(body), 0),
+        request,
         options,
         _ -> {});
   }

@@ -5,32 +5,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /** The best completions so far, one for each document. One thread owns an instance. */
-final class BestCompletions {
+final class BestCompletions implements CompletionCollector {
   private final int size;
   private final boolean skipsDuplicates;
-  private final Predicate<Completion> isExcluded;
   private final NavigableSet<Completion> best = new TreeSet<>(Completion.BEST_FIRST);
   private final Map<Object, Completion> byIdentity = new HashMap<>();
 
-  /** With {@code skipsDuplicates}, it keeps one for each text instead. */
-  BestCompletions(int size, boolean skipsDuplicates, Predicate<Completion> isExcluded) {
-    this.isExcluded = isExcluded;
+  /** With {@code skipsDuplicates}, it keeps one for each text instead, as below feature level 4. */
+  BestCompletions(int size, boolean skipsDuplicates) {
     this.size = size;
     this.skipsDuplicates = skipsDuplicates;
   }
 
-  /** A tie does not compete, or equal weights would make a search read every match. */
-  boolean isCompetitive(float score) {
+  @Override
+  public boolean isCompetitive(float score) {
     return best.size() < size || score > best.last().score();
   }
 
-  void addCompletion(Completion completion) {
-    if (isExcluded.test(completion)) {
-      return;
-    }
+  @Override
+  public void addCompletion(Completion completion) {
     Completion previous = byIdentity.get(getIdentity(completion));
     if (previous != null) {
       if (Completion.BEST_FIRST.compare(previous, completion) <= 0) {

@@ -31,6 +31,13 @@ public record CompletionOptions(
     @Nullable Regex regex,
     List<Context> contexts) {
   public static final int MAX_SIZE = 1000;
+
+  /**
+   * From feature level 4, a coordinator sets this key in a suggestion with {@code skip_duplicates}.
+   * A node then returns each document once, with its fallback inputs.
+   */
+  public static final String DISTINCT_DOCUMENTS_KEY = "_distinct_documents";
+
   private static final int MAX_CONTEXT_COUNT = 64;
 
   record Fuzzy(

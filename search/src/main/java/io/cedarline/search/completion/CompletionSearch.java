@@ -3,6 +3,7 @@ package io.cedarline.search.completion;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.runtime.Cancellation;
+import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.search.analysis.AnalysisBudget;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.mapping.CompletionFieldType;
@@ -14,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
@@ -37,8 +37,28 @@ public final class CompletionSearch {
 
   private CompletionSearch() {}
 
-  public static List<Completion> findCompletions(
-      CompileContext context, CompletionOptions options, Predicate<Completion> isExcluded)
+  /** Returns the best input of each document, or with {@code skip_duplicates} of each text. */
+  public static List<Completion> findCompletions(CompileContext context, CompletionOptions options)
+      throws IOException {
+    BestCompletions best = new BestCompletions(options.size(), options.skipsDuplicates());
+    collectCompletions(context, options, best);
+    return best.toList();
+  }
+
+  /** Returns the input and the fallbacks of each option. See {@link DistinctCompletions}. */
+  public static List<List<Completion>> findDistinctCompletions(
+      CompileContext context, CompletionOptions options, MemoryAccount memory) throws IOException {
+    DistinctCompletions collector = new DistinctCompletions(options.size(), memory);
+    collectCompletions(context, options, collector);
+    while (!collector.isComplete()) {
+      collector = collector.createSuccessor();
+      collectCompletions(context, options, collector);
+    }
+    return collector.drainOptions();
+  }
+
+  private static void collectCompletions(
+      CompileContext context, CompletionOptions options, CompletionCollector collector)
       throws IOException {
     if (!(context.findField(options.field()) instanceof CompletionFieldType field)) {
       throw createError("field [" + options.field() + "] is not mapped as [completion]");
@@ -54,7 +74,7 @@ public final class CompletionSearch {
             ? createAutomaton(context, query)
             : createAutomaton(options.text(), options.regex());
     if (options.text().isEmpty() || Operations.isEmpty(exact)) {
-      return List.of();
+      return;
     }
     CompletionOptions.Fuzzy fuzzy = options.fuzzy();
     Automaton input = exact;
@@ -74,8 +94,6 @@ public final class CompletionSearch {
                   fuzzy.isUnicodeAware(),
                   Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
     }
-    BestCompletions best =
-        new BestCompletions(options.size(), options.skipsDuplicates(), isExcluded);
     List<CompletionOptions.Context> categories =
         addNormalizedContexts(context.schema(), field, options.contexts());
     for (int i = 0; i < Math.max(1, categories.size()); i++) {
@@ -86,10 +104,9 @@ public final class CompletionSearch {
       boolean usesFst = options.regex() == null && (category == null || !category.isPrefix());
       for (LeafReaderContext leaf : context.searcher().getLeafContexts()) {
         Cancellation.throwIfCancelled();
-        new SegmentLookup(leaf, pattern, best).findCompletions(field.getLuceneName(), usesFst);
+        new SegmentLookup(leaf, pattern, collector).findCompletions(field.getLuceneName(), usesFst);
       }
     }
-    return best.toList();
   }
 
   /** A value also matches as it is, because the contexts inside a completion are not normalized. */

@@ -28,11 +28,11 @@ final class SegmentLookup extends TopSuggestDocsCollector {
 
   private final LeafReaderContext leaf;
   private final CompletionPattern pattern;
-  private final BestCompletions best;
+  private final CompletionCollector best;
   private final @Nullable Bits liveDocuments;
   private int resultCount;
 
-  SegmentLookup(LeafReaderContext leaf, CompletionPattern pattern, BestCompletions best) {
+  SegmentLookup(LeafReaderContext leaf, CompletionPattern pattern, CompletionCollector best) {
     super(1, false);
     this.leaf = leaf;
     this.pattern = pattern;

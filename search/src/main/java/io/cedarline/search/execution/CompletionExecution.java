@@ -1,7 +1,6 @@
 package io.cedarline.search.execution;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.FloatNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cedarline.common.id.RoutingHash;
@@ -9,20 +8,15 @@ import io.cedarline.common.json.Json;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.search.compile.CompileContext;
 import io.cedarline.search.completion.Completion;
-import io.cedarline.search.completion.CompletionExclusions;
 import io.cedarline.search.completion.CompletionOptions;
 import io.cedarline.search.completion.CompletionSearch;
 import io.cedarline.search.index.UnionReader;
 import io.cedarline.search.request.SearchRequest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Runs a {@link QueryNode.Completion} on one node. The sort values of a hit are its score, text and
- * context, and its collapse key is the text.
- */
+/** Runs a {@link QueryNode.Completion} on one node. {@link CompletionHits} describes its hits. */
 record CompletionExecution(UnionReader union, CompileContext context, MemoryAccount memory) {
   QueryResult findHits(SearchRequest request, JsonNode suggestion) throws IOException {
     CompletionOptions options =
@@ -30,27 +24,25 @@ record CompletionExecution(UnionReader union, CompileContext context, MemoryAcco
             Json.MAPPER
                 .createObjectNode()
                 .<ObjectNode>setAll((ObjectNode) suggestion)
-                .without(CompletionExclusions.KEY));
-    CompletionExclusions exclusions =
-        CompletionExclusions.parse(suggestion, context.schema().getDefinition().name());
+                .without(CompletionOptions.DISTINCT_DOCUMENTS_KEY));
+    List<List<Completion>> inputsByHit =
+        suggestion.has(CompletionOptions.DISTINCT_DOCUMENTS_KEY)
+            ? CompletionSearch.findDistinctCompletions(context, options, memory)
+            : CompletionSearch.findCompletions(context, options).stream().map(List::of).toList();
     List<Hit> hits = new ArrayList<>();
-    for (Completion completion :
-        CompletionSearch.findCompletions(context, options, each -> isExcluded(each, exclusions))) {
+    for (List<Completion> inputs : inputsByHit) {
+      Completion completion = inputs.getFirst();
       String id = union.readId(completion.document());
       UnionReader.Location location = union.locateDocument(completion.document());
-      JsonNode text = TextNode.valueOf(completion.text());
       hits.add(
           new Hit(
               id,
               RoutingHash.compute(id),
               completion.score(),
-              List.of(
-                  FloatNode.valueOf(completion.score()),
-                  text,
-                  TextNode.valueOf(completion.context())),
+              CompletionHits.createSortValues(inputs),
               location.shardIndex(),
               location.document(),
-              options.skipsDuplicates() ? text : null));
+              options.skipsDuplicates() ? TextNode.valueOf(completion.text()) : null));
       memory.reserve(hits.getLast().estimateHeapBytes());
     }
     return new QueryResult(
@@ -62,15 +54,5 @@ record CompletionExecution(UnionReader union, CompileContext context, MemoryAcco
             .toList(),
         null,
         false);
-  }
-
-  private boolean isExcluded(Completion completion, CompletionExclusions exclusions) {
-    try {
-      return exclusions.texts().contains(completion.text())
-          || (!exclusions.ids().isEmpty()
-              && exclusions.ids().contains(union.readId(completion.document())));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -7,20 +7,17 @@ import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.distributedsearch.SearchResponse;
 import io.cedarline.distributedsearch.SearchResponse.FetchedHit;
-import io.cedarline.search.completion.CompletionExclusions;
 import io.cedarline.search.completion.CompletionOptions;
 import io.cedarline.search.mapping.CompletionFieldType;
 import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Finds completions as the hits of a search, whose sort values are score, text and context. */
 final class CompletionSuggester implements Suggester {
@@ -51,17 +48,16 @@ final class CompletionSuggester implements Suggester {
     rendering = SearchRequest.parse(inheritedBody, nowMillis);
   }
 
-  private SearchRequest createSearch(int size, List<FetchedHit> excluded) {
+  private SearchRequest createSearch(int size, boolean requestsDistinctDocuments) {
     ObjectNode body = inheritedBody.deepCopy().put("size", size).put("track_total_hits", false);
     body.putArray("sort").add("_score").add("text");
     if (options.skipsDuplicates()) {
       body.putObject("collapse").put("field", "text");
     }
     ObjectNode resized = entry.deepCopy();
-    excluded.forEach(
-        each ->
-            CompletionExclusions.addOption(
-                resized, each.indexName(), each.hit().id(), getText(each)));
+    if (requestsDistinctDocuments) {
+      resized.put(CompletionOptions.DISTINCT_DOCUMENTS_KEY, true);
+    }
     resized.withObjectProperty("completion").put("size", size);
     return rendering.parseDerived(body, InternalOptions.ofCompletion(resized));
   }
@@ -76,61 +72,40 @@ final class CompletionSuggester implements Suggester {
       Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
       StepExecutor executor,
       int featureLevel) {
-    return findDistinctDocuments(options.size(), searcher, featureLevel);
+    return featureLevel >= FeatureLevel.FOURTH
+        ? searcher.apply(createSearch(options.size(), options.skipsDuplicates()))
+        : findDistinctDocuments(options.size(), searcher);
   }
 
   /**
-   * With {@code skip_duplicates}, a document is a hit for each text that it has the best score for.
-   * Only the coordinator knows those texts, so it drops the repeats and asks for more hits.
+   * Below feature level 4, {@code skip_duplicates} makes a document a hit for each text that it has
+   * the best score for. The coordinator drops the repeats and asks for more hits.
    */
   private CompletableFuture<SearchResponse> findDistinctDocuments(
-      int hitCount,
-      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
-      int featureLevel) {
+      int hitCount, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
     return searcher
-        .apply(createSearch(hitCount, List.of()))
+        .apply(createSearch(hitCount, /* requestsDistinctDocuments= */ false))
         .thenCompose(
             response -> {
-              List<FetchedHit> hits = selectOptions(response.hits().stream());
-              SearchResponse result = response.withHits(hits.size(), hits);
-              if (hits.size() == options.size() || response.hits().size() < hitCount) {
-                return CompletableFuture.completedFuture(result);
-              }
-              if (hitCount == CompletionOptions.MAX_SIZE) {
-                return featureLevel < FeatureLevel.FOURTH
-                    ? CompletableFuture.completedFuture(result)
-                    : findFurtherDocuments(result, searcher);
+              List<FetchedHit> hits = selectOptions(response.hits());
+              if (hits.size() == options.size()
+                  || response.hits().size() < hitCount
+                  || hitCount == CompletionOptions.MAX_SIZE) {
+                return CompletableFuture.completedFuture(response.withHits(hits.size(), hits));
               }
               int nextHitCount =
                   Math.min(hitCount * SIZE_GROWTH_FACTOR, CompletionOptions.MAX_SIZE);
-              return findDistinctDocuments(nextHitCount, searcher, featureLevel)
+              return findDistinctDocuments(nextHitCount, searcher)
                   .thenApply(next -> next.withEarlierRound(response));
             });
   }
 
-  /** Each round excludes the options of {@code earlier}, so its first hit is a new one. */
-  private CompletableFuture<SearchResponse> findFurtherDocuments(
-      SearchResponse earlier, Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
-    return searcher
-        .apply(createSearch(options.size(), earlier.hits()))
-        .thenCompose(
-            response -> {
-              List<FetchedHit> hits =
-                  selectOptions(Stream.concat(earlier.hits().stream(), response.hits().stream()));
-              SearchResponse result =
-                  response.withHits(hits.size(), hits).withEarlierRound(earlier);
-              return hits.size() == options.size() || response.hits().size() < options.size()
-                  ? CompletableFuture.completedFuture(result)
-                  : findFurtherDocuments(result, searcher);
-            });
-  }
-
-  /** Returns the first hit of each of the first {@code size} documents, by descending score. */
-  private List<FetchedHit> selectOptions(Stream<FetchedHit> hits) {
+  /** Returns the first hit of each of the first {@code size} documents. */
+  private List<FetchedHit> selectOptions(List<FetchedHit> hits) {
     Set<List<String>> documents = new HashSet<>();
-    return hits.filter(each -> documents.add(List.of(each.indexName(), each.hit().id())))
+    return hits.stream()
+        .filter(each -> documents.add(List.of(each.indexName(), each.hit().id())))
         .limit(options.size())
-        .sorted(Comparator.comparingDouble(each -> -each.hit().score()))
         .toList();
   }
 
