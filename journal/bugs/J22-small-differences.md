@@ -18,4 +18,4 @@ OpenSearch 3.5 and Cedarline both index `2020` as 1577664000000 (2019-12-30) and
 
 From `analysis_version` 3, the mapping therefore stores `yyyy` for such a `YYYY`. The stored pattern says how the values were indexed, so `load` and aggregations need no version.
 A request's `format` follows its field: `YYYY` is the calendar year unless the field's own format still has it. That also corrects the labels of yearly buckets, where 2021-01-01 printed as 2020.
-While nodes of 0.4.0 remain, they read such a request's bounds up to three days differently. `LoneWeekYearTest` and `search/week_year_alone_gives_previous_year.py` show it.
+It applies [from feature level 4](operations-119-week-year-during-upgrade.md). `LoneWeekYearTest` and `search/week_year_alone_gives_previous_year.py` show it.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.distributedsearch.SearchOptions;
 import io.cedarline.distributedsearch.SearchResponse;
@@ -19,6 +20,7 @@ import io.cedarline.metadata.state.IndexNames;
 import io.cedarline.search.compile.QueryPin;
 import io.cedarline.search.compile.RangeExpansions;
 import io.cedarline.search.query.QueryLimits;
+import io.cedarline.search.request.CalendarYears;
 import io.cedarline.search.request.InternalOptions;
 import io.cedarline.search.request.SearchRequest;
 import java.util.List;
@@ -127,6 +129,10 @@ record MatchScanner(SearchService search) {
       @Nullable InternalOptions options,
       Function<SearchResponse, T> reader) {
     body.set("query", plan.spec().parseQueryJson());
+    if (options != null) {
+      // Only a plan from feature level 4 is pinned. An earlier one keeps its reading of YYYY.
+      CalendarYears.markFormats(body, FeatureLevel.FOURTH);
+    }
     SearchRequest request = SearchRequest.parse(body, plan.nowMillis());
     MemoryAccount memory = search.getMemoryPool().openAccount("a by-query task", 0);
     return search

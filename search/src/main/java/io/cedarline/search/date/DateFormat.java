@@ -23,6 +23,9 @@ public final class DateFormat {
 
   private static final int MAX_TEXT_LENGTH = 1024;
 
+  /** The prefix of a request's pattern in which {@code YYYY} alone is the calendar year. */
+  private static final String CALENDAR_YEAR_MARKER = "_calendar_year||";
+
   private final String pattern;
   private final List<DateSyntax> alternatives;
 
@@ -58,13 +61,32 @@ public final class DateFormat {
             .collect(Collectors.joining("||"));
   }
 
+  public static boolean hasLoneWeekYear(String pattern) {
+    return !correctLoneWeekYears(pattern).equals(pattern);
+  }
+
+  /** Only nodes of feature level 4 can parse the result. */
+  public static String addCalendarYearMarker(String pattern) {
+    return CALENDAR_YEAR_MARKER + removeCalendarYearMarker(pattern);
+  }
+
+  public static String removeCalendarYearMarker(String pattern) {
+    return pattern.startsWith(CALENDAR_YEAR_MARKER)
+        ? pattern.substring(CALENDAR_YEAR_MARKER.length())
+        : pattern;
+  }
+
   /**
-   * Returns the format that a request names for a field. {@code YYYY} alone is the calendar year,
-   * unless the field has indexed its own values by a week-based one.
+   * Returns the format that a request names for a field. {@code YYYY} alone is the calendar year if
+   * {@code requestPattern} has the marker, unless the field has indexed its own values by a
+   * week-based one.
    */
   public static DateFormat ofRequest(String requestPattern, String fieldPattern) {
-    boolean hasLoneWeekYear = !correctLoneWeekYears(fieldPattern).equals(fieldPattern);
-    return of(hasLoneWeekYear ? requestPattern : correctLoneWeekYears(requestPattern));
+    String pattern = removeCalendarYearMarker(requestPattern);
+    return of(
+        pattern.equals(requestPattern) || hasLoneWeekYear(fieldPattern)
+            ? pattern
+            : correctLoneWeekYears(pattern));
   }
 
   private static CedarlineException createFormatError(String pattern, String reason) {

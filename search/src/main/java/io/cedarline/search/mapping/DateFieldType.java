@@ -34,9 +34,9 @@ public final class DateFieldType extends NumericFieldType {
     if (pattern == null) {
       return format;
     }
-    return keepsLoneWeekYears
-        ? DateFormat.of(pattern)
-        : DateFormat.ofRequest(pattern, format.getPattern());
+    return DateFormat.ofRequest(
+        keepsLoneWeekYears ? pattern : DateFormat.addCalendarYearMarker(pattern),
+        format.getPattern());
   }
 
   /** Parses a date or date math with the field's format, in UTC, rounding down. */

@@ -76,10 +76,8 @@ public final class IndexSchema {
     this.settings = settings;
     this.analyzers = analyzers;
     this.defect = defect;
-    // A saved query is stored with its bounds, which every release must read alike.
-    boolean keepsLoneWeekYears =
-        settings.getAnalysisVersion() < 3
-            && canonicalMappings.toString().contains("\"type\":\"percolator\"");
+    // A saved query has no marker of CalendarYears, and every release must read its bounds alike.
+    boolean keepsLoneWeekYears = settings.getAnalysisVersion() < 3;
     parser = new MappingParser(analyzers, keepsLoneWeekYears);
     mappings = ParsedMappings.parse(canonicalMappings, parser);
     hasCompletionContexts =

@@ -25,7 +25,7 @@ final class MappingParser {
   private final IndexAnalyzers analyzers;
   private final boolean keepsLoneWeekYears;
 
-  /** {@code keepsLoneWeekYears} makes a request's date format {@code YYYY} a week-based year. */
+  /** {@code keepsLoneWeekYears} makes an unmarked date format {@code YYYY} a week-based year. */
   MappingParser(IndexAnalyzers analyzers, boolean keepsLoneWeekYears) {
     this.keepsLoneWeekYears = keepsLoneWeekYears;
     this.analyzers = analyzers;

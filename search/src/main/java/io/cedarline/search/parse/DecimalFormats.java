@@ -2,6 +2,7 @@ package io.cedarline.search.parse;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.search.date.DateFormat;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
 import java.util.Locale;
@@ -12,7 +13,9 @@ public final class DecimalFormats {
 
   private DecimalFormats() {}
 
-  public static DecimalFormat create(String pattern) {
+  public static DecimalFormat create(String requestPattern) {
+    // The coordinator does not know the type of the field, so it also marks "JPY 0".
+    String pattern = DateFormat.removeCalendarYearMarker(requestPattern);
     if (pattern.length() > MAX_PATTERN_LENGTH) {
       throw new CedarlineException(
           ErrorType.ILLEGAL_ARGUMENT,

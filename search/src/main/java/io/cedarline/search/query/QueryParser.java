@@ -15,7 +15,7 @@ import java.util.function.Function;
 /** Parses the query language. An instance counts the clauses of one tree, on one thread. */
 public final class QueryParser {
   /** The limit on the JSON tokens of a body does not see inside a {@code wrapper}. */
-  private static final int MAX_WRAPPED_BYTES = 1 << 20;
+  public static final int MAX_WRAPPED_BYTES = 1 << 20;
 
   private int wrappedByteCount;
   private int clauseCount;

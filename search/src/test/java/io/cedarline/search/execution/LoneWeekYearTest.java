@@ -4,21 +4,88 @@ import static io.cedarline.search.mapping.TestSchemas.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cedarline.common.json.Json;
+import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.search.aggregation.ResponseStyle;
 import io.cedarline.search.date.DateFormat;
 import io.cedarline.search.mapping.IndexSchema;
 import io.cedarline.search.mapping.TestSchemas;
+import io.cedarline.search.request.CalendarYears;
 import io.cedarline.search.request.SearchRequest;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The date pattern {@code YYYY}. 2021-01-01 is in the last week of the week-based year 2020. */
 class LoneWeekYearTest {
   @TempDir private Path directory;
+
+  private static SearchRequest parseAtLevel(String json, int featureLevel) {
+    ObjectNode body = parseJson(json);
+    CalendarYears.markFormats(body, featureLevel);
+    return SearchRequest.parse(body, 0);
+  }
+
+  /** Release 0.4.0 reads 2021 as 2021-01-04, and sends no marker. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "4, 1"})
+  void yearIsWeekBasedUntilTheCoordinatorIsAtLevel4(int featureLevel, int expectedCount) {
+    IndexSchema schema =
+        TestSchemas.createSchema(
+            "{'analysis_version':2}",
+            "{'properties':{'built':{'type':'date'},'price':{'type':'long'}}}");
+    String range = "{'range':{'built':{'gte':'2021','format':'YYYY'}}}";
+    String wrapper =
+        "{'wrapper':{'query':'%s'}}"
+            .formatted(Base64.getEncoder().encodeToString(Json.toBytes(parseJson(range))));
+    SearchRequest aggregation =
+        parseAtLevel(
+            """
+            {'aggs':{'meta':{'date_range':{'field':'built','format':'YYYY','ranges':[{'from':'2021'}]}},
+                     'price':{'max':{'field':'price','format':'JPY 0'}}}}
+            """,
+            featureLevel);
+    try (TestShards shards = new TestShards(directory, schema, 1)) {
+      shards.upsert("1", parseJson("{'built':'2021-01-02','price':7}"));
+      shards.refresh();
+      for (String query : List.of(range, wrapper)) {
+        SearchRequest request = parseAtLevel("{'query':" + query + "}", featureLevel);
+        assertThat(shards.search(request, shards.getTargets()).matchCount())
+            .as(query)
+            .isEqualTo(expectedCount);
+      }
+      byte[] partial = shards.search(aggregation, shards.getTargets()).aggregations();
+      JsonNode results =
+          aggregation
+              .aggregations()
+              .render(List.of(partial), new ResponseStyle(false, false), _ -> {});
+
+      assertThat(results.at("/meta/buckets/0/doc_count").asInt(-1)).isEqualTo(expectedCount);
+      assertThat(results.at("/price/value_as_string").asText()).isEqualTo("JPY 7");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query':{'term':{'format':'VINYL'}}}",
+        "{'query':{'match':{'wrapper':{'query':'gift'}}}}",
+        "{'query':{'percolate':{'field':'query','document':{'from':'a','format':'YYYY'}}}}",
+        "{'aggs':{'a':{'min':{'field':'built'},'meta':{'field':'built','format':'YYYY'}}}}",
+        "{'suggest':{'a':{'phrase':{'collate':{'params':{'field':'a','format':'YYYY'}}}}}}"
+      })
+  void dataOfTheClientGetsNoMarker(String json) {
+    ObjectNode body = parseJson(json);
+
+    assertThat(CalendarYears.markFormats(body, FeatureLevel.FOURTH)).isFalse();
+    assertThat(body).isEqualTo(parseJson(json));
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -32,13 +99,12 @@ class LoneWeekYearTest {
     String mappings = "{'properties':{'built':{'type':'date','format':'%s'}}}".formatted(format);
     IndexSchema schema = TestSchemas.createSchema("{'analysis_version':" + version + "}", mappings);
     SearchRequest request =
-        SearchRequest.parse(
-            parseJson(
-                """
-                {'query':{'range':{'built':{'gte':'2021','lt':'2022','format':'YYYY'}}},
-                 'aggs':{'first':{'min':{'field':'built','format':'YYYY'}}}}
-                """),
-            0);
+        parseAtLevel(
+            """
+            {'query':{'range':{'built':{'gte':'2021','lt':'2022','format':'YYYY'}}},
+             'aggs':{'first':{'min':{'field':'built','format':'YYYY'}}}}
+            """,
+            FeatureLevel.FOURTH);
     try (TestShards shards = new TestShards(directory, schema, 1)) {
       shards.upsert("1", parseJson("{'built':'%s'}".formatted(value)));
       shards.refresh();

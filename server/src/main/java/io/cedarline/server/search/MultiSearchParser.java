@@ -12,6 +12,7 @@ import io.cedarline.common.text.Utf8;
 import io.cedarline.http.QueryParameters;
 import io.cedarline.http.RestRequest;
 import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.request.CalendarYears;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.server.index.IndexSelection;
 import java.util.ArrayList;
@@ -35,7 +36,8 @@ final class MultiSearchParser {
 
   private MultiSearchParser() {}
 
-  static List<SearchCall> parse(RestRequest request, ResponseFormat format, long nowMillis) {
+  static List<SearchCall> parse(
+      RestRequest request, ResponseFormat format, long nowMillis, int featureLevel) {
     SearchParameters.checkBodySize(request);
     request.reserveForBody(JsonMemory.estimateNodeBytes(request.getBody(), Integer.MAX_VALUE));
     List<String> lines =
@@ -59,6 +61,7 @@ final class MultiSearchParser {
     List<SearchCall> calls = new ArrayList<>();
     for (int i = firstLine; i < lines.size(); i += 2) {
       ObjectNode body = format.adaptBody(parseLine(lines, i + 1));
+      CalendarYears.markFormats(body, featureLevel);
       Suggestions suggestions = Suggestions.extractFrom(body, nowMillis);
       SearchRequest search = SearchRequest.parse(body, nowMillis);
       JsonOptions header =

@@ -6,6 +6,7 @@ import io.cedarline.common.runtime.MemoryAccount;
 import io.cedarline.distributedsearch.SearchResponse;
 import io.cedarline.search.parse.JsonOptions;
 import io.cedarline.search.query.QueryLimits;
+import io.cedarline.search.request.CalendarYears;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.search.spelling.PhraseCorrector;
 import io.cedarline.search.spelling.PhraseCorrector.Correction;
@@ -75,7 +76,7 @@ final class PhraseSuggester implements Suggester {
     results.clear();
     return fetchCounts(corrector.getCandidateRequest(), searcher, executor)
         .thenCompose(candidates -> rankCorrections(candidates, searcher, executor))
-        .thenCompose(corrections -> collectOptions(corrections.iterator(), searcher))
+        .thenCompose(corrections -> collectOptions(corrections.iterator(), searcher, featureLevel))
         .thenApply(_ -> responses.stream().reduce(SearchResponse::withEarlierRound).orElseThrow());
   }
 
@@ -106,24 +107,27 @@ final class PhraseSuggester implements Suggester {
 
   private CompletableFuture<Void> collectOptions(
       Iterator<Correction> corrections,
-      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher) {
+      Function<SearchRequest, CompletableFuture<SearchResponse>> searcher,
+      int featureLevel) {
     if (!corrections.hasNext() || results.size() == corrector.getSize()) {
       return CompletableFuture.completedFuture(null);
     }
     Correction correction = corrections.next();
     if (collation == null) {
       results.add(new Option(correction, true));
-      return collectOptions(corrections, searcher);
+      return collectOptions(corrections, searcher, featureLevel);
     }
+    JsonNode query = collation.renderQuery(correction.getText());
+    CalendarYears.markFormats(query, featureLevel);
     return searcher
-        .apply(searches.createExistenceSearch(collation.renderQuery(correction.getText())))
+        .apply(searches.createExistenceSearch(query))
         .thenCompose(
             response -> {
               responses.add(response);
               if (response.matchCount() > 0 || keepsUnmatched()) {
                 results.add(new Option(correction, response.matchCount() > 0));
               }
-              return collectOptions(corrections, searcher);
+              return collectOptions(corrections, searcher, featureLevel);
             });
   }
 

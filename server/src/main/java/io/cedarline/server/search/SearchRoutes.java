@@ -18,6 +18,7 @@ import io.cedarline.http.RestResponse;
 import io.cedarline.http.Route;
 import io.cedarline.http.Router;
 import io.cedarline.search.parse.JsonOptions;
+import io.cedarline.search.request.CalendarYears;
 import io.cedarline.search.request.PointInTimeReference;
 import io.cedarline.search.request.SearchRequest;
 import io.cedarline.server.index.IndexSelection;
@@ -89,8 +90,10 @@ public final class SearchRoutes {
     searches.checkCapacity();
     ResponseFormat format = ResponseFormat.parse(request.getParameters());
     ObjectNode body = SearchParameters.parseBody(request);
+    boolean hasMarkedFormats = CalendarYears.markFormats(body, searches.getFeatureLevel());
     boolean isRewritten =
-        !request.hasBody()
+        hasMarkedFormats
+            || !request.hasBody()
             || body.has("suggest")
             || format.totalAsNumber()
             || request.getParameters().values().keySet().stream()
@@ -129,6 +132,7 @@ public final class SearchRoutes {
     body.set("query", countBody.find("query"));
     countBody.rejectUnreadKeys();
     SearchParameters.applyOverrides(request.getParameters(), body);
+    CalendarYears.markFormats(body, searches.getFeatureLevel());
     return execute(
         request,
         new SearchCall(
@@ -142,7 +146,10 @@ public final class SearchRoutes {
 
   private CompletableFuture<RestResponse> handleMultiSearch(RestRequest request) {
     return new MultiSearch(
-            request, clock, (call, memory, fields) -> execute(request, call, memory, fields))
+            request,
+            clock,
+            searches.getFeatureLevel(),
+            (call, memory, fields) -> execute(request, call, memory, fields))
         .start();
   }
 
