@@ -96,7 +96,9 @@ record KeyedTasks(List<Task> tasks, ClusterState state) {
   private List<Task> selectTasksOf(List<IndexMetadata> indices) {
     Set<UUID> originalUuids = new HashSet<>();
     List<Task> selected = new ArrayList<>();
-    for (Task task : tasks) {
+    // An imported task's start only tells the order of the restores.
+    for (Task task :
+        tasks.stream().sorted(Comparator.comparing(each -> getKey(each).renamed())).toList()) {
       Set<UUID> covered = listOriginalUuids(indices, getKey(task).indexUuids()::contains);
       if (originalUuids.addAll(covered)) {
         selected.add(task);
