@@ -165,9 +165,12 @@ final class HealthEvaluator {
     if (!lagging.isEmpty()) {
       return "the voters on nodes " + lagging + " have not caught up";
     }
-    return VoterCounts.canTolerateFault(state, NodeRole.CLUSTER_MANAGER) && !hasSpareVoter(route)
+    if (!VoterCounts.expectsSpareMetadataVoter(state) || hasSpareVoter(route)) {
+      return null;
+    }
+    return VoterCounts.canTolerateFault(state, NodeRole.CLUSTER_MANAGER)
         ? explainNoSpareVoter(route)
-        : null;
+        : "stopping a node can lose the majority: give a third node the role [cluster_manager]";
   }
 
   /** Returns whether the group keeps a quorum if any one node stops. */

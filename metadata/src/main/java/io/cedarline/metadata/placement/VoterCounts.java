@@ -31,6 +31,21 @@ public final class VoterCounts {
   }
 
   /**
+   * Returns whether the metadata group should survive the stop of any node. As for a shard, one
+   * copy is the operator's choice, and a second asks for three once the cluster has the nodes for
+   * voters.
+   */
+  public static boolean expectsSpareMetadataVoter(ClusterState state) {
+    return countRemainingNodes(state, NodeRole.CLUSTER_MANAGER) > 1
+        && state.nodes().values().stream()
+                .filter(node -> !node.draining())
+                .filter(
+                    node -> node.hasRole(NodeRole.CLUSTER_MANAGER) || node.hasRole(NodeRole.DATA))
+                .count()
+            >= MIN_FAULT_TOLERANT_COUNT;
+  }
+
+  /**
    * Returns whether enough nodes with {@code role} remain for a group to survive the stop of any
    * one.
    */
