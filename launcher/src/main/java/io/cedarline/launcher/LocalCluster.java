@@ -3,6 +3,7 @@ package io.cedarline.launcher;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cedarline.client.http.ApiClient;
 import io.cedarline.client.http.ApiResponse;
+import io.cedarline.common.file.Directories;
 import io.cedarline.launcher.support.ClusterAccess;
 import io.cedarline.launcher.support.ProgressBar;
 import io.cedarline.storage.disk.Disk;
@@ -58,7 +59,7 @@ public final class LocalCluster implements AutoCloseable {
           "[%s] has the data of node [%s], so it needs more than %d nodes"
               .formatted(spec.directory(), firstUnusedName, spec.nodeCount()));
     }
-    Files.createDirectories(spec.directory().resolve("logs"));
+    Directories.createMissingDirectory(spec.directory().resolve("logs"));
     directoryLock = new FileSystemDisk().lock(spec.directory().resolve("cluster.lock"));
     access = spec.prepareAccess();
     List<ManagedProcess> createdNodes = new ArrayList<>();

@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.file.Directories;
 import io.cedarline.common.security.PrivateDirectories;
-import io.cedarline.queue.log.Directories;
 import io.cedarline.queue.log.SegmentedLog;
 import java.io.Closeable;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.ErrorType;
+import io.cedarline.common.file.Directories;
 import io.cedarline.common.json.Json;
 import io.cedarline.shard.backup.BackupRows;
 import java.io.Closeable;
@@ -75,7 +76,7 @@ final class BackupDirectory {
 
   /** Starts a backup in a directory that is empty or does not exist. */
   static BackupDirectory create(Path directory) throws IOException {
-    Files.createDirectories(directory);
+    Directories.createMissingDirectory(directory);
     try (Stream<Path> files = Files.list(directory)) {
       if (files.findAny().isPresent()) {
         throw new IOException("directory [" + directory + "] is not empty");

@@ -3,6 +3,7 @@ package io.cedarline.queue.log;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.cedarline.common.codec.CorruptDataException;
+import io.cedarline.common.file.Directories;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.sink.FeedId;
 import java.io.Closeable;

@@ -1,5 +1,6 @@
 package io.cedarline.server.node;
 
+import io.cedarline.common.file.Directories;
 import io.cedarline.common.id.NodeId;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -17,7 +18,8 @@ final class DataDirectoryOwner {
 
   /** Records {@code node} as the owner, or throws if {@code directory} has another. */
   static void claimDirectory(Path directory, NodeId node) throws IOException {
-    Path ownFile = Files.createDirectories(directory).resolve(node + SUFFIX);
+    Directories.createMissingDirectory(directory);
+    Path ownFile = directory.resolve(node + SUFFIX);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path file : files) {
         if (!file.equals(ownFile)) {

@@ -1,4 +1,4 @@
-package io.cedarline.queue.log;
+package io.cedarline.common.file;
 
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -24,7 +24,14 @@ public final class Directories {
     syncDirectory(parent);
   }
 
-  static void syncDirectory(Path directory) throws IOException {
+  /** Leaves an existing directory alone, whose parent this process may be unable to read. */
+  public static void createMissingDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectoryDurably(directory.toAbsolutePath());
+    }
+  }
+
+  public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, READ)) {
       channel.force(true);
     }

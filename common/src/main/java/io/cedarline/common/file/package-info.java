@@ -1,0 +1,2 @@
+/** Durable changes of the local file system. */
+package io.cedarline.common.file;
