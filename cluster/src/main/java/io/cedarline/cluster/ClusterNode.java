@@ -177,7 +177,12 @@ public final class ClusterNode {
     confirmedClock =
         new ConfirmedClock(clusterClock, ports.disk(), config.dataDirectory(), shortJobs);
     clockJumps =
-        new ClockJumpExchange(transport, clusterClock, confirmedClock, this::canExchangeClockJumps);
+        new ClockJumpExchange(
+            transport,
+            clusterClock,
+            confirmedClock,
+            this::listSearchNodes,
+            this::canExchangeClockJumps);
     metadataGroup =
         new MetadataGroup(
             runtime,
@@ -340,6 +345,7 @@ public final class ClusterNode {
         _ -> {
           leaders.removeObsoleteTrackers();
           reconciler.requestReconciliation();
+          clusterClock.checkWallClock();
         });
     localState.startListeners();
     clusterClock.checkPeriodically(controlLoop);
@@ -364,7 +370,8 @@ public final class ClusterNode {
   }
 
   private List<String> listLocalProblems(ClusterConfig config) {
-    LocalProblems local = new LocalProblems(config, ports, clusterClock, confirmedClock);
+    LocalProblems local =
+        new LocalProblems(config, ports, clusterClock, confirmedClock, clockJumps);
     return Stream.concat(
             local.listProblems(metadata.getState()).stream(),
             placement.findProblem().filter(_ -> metadataGroup.isLeading()).stream())
@@ -418,6 +425,13 @@ public final class ClusterNode {
         .filter(node -> node.hasRole(NodeRole.DATA) || node.hasRole(NodeRole.CLUSTER_MANAGER))
         .map(NodeMetadata::id)
         .sorted(Comparator.comparing(node -> !state.isLive(node)))
+        .toList();
+  }
+
+  private List<NodeId> listSearchNodes() {
+    return metadata.getState().nodes().values().stream()
+        .filter(node -> (node.live() || !node.draining()) && node.hasRole(NodeRole.SEARCH))
+        .map(NodeMetadata::id)
         .toList();
   }
 

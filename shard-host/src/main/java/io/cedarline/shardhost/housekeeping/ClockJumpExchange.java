@@ -20,23 +20,26 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Makes the nodes' {@link ConfirmedClock}s agree, once all support feature level 4. A node that
  * starts adopts a jump that it has missed. A node accepts a jump if most of its peers have that
  * time without one, as after the suspension of its machine or a confirmation that it has missed.
- * Thread-safe.
+ * Search nodes report jumps, but have no vote. Thread-safe.
  */
 public final class ClockJumpExchange {
   /**
    * A node's confirmed time.
    *
-   * @param isInformed false until the node has asked its peers for missed jumps
+   * @param isInformed whether the node has asked its peers for missed jumps, and a majority has
+   *     reached {@code confirmedMillis}
    * @param isAgreed whether {@code confirmedMillis} continues the last time of a majority
    */
   record Report(long confirmedMillis, boolean hasJump, boolean isInformed, boolean isAgreed) {}
 
-  private record Answer(Report report, long confirmedOrigin) {}
+  private record Answer(NodeId node, Report report, long confirmedOrigin) {}
 
   private static final Rpc<Empty, Report> READ_JUMP =
       new Rpc<>("shard.read_clock_jump", Lane.CONTROL, Empty.CODEC, Codec.ofJson(Report.class));
@@ -50,7 +53,11 @@ public final class ClockJumpExchange {
   /** How long nodes that start together wait for a further peer, which may know of a jump. */
   private static final Duration STARTUP_WAIT = Duration.ofSeconds(5);
 
+  /** Covers {@link #STARTUP_WAIT} and the requests that follow it. */
+  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(15);
+
   private final BooleanSupplier isSupported;
+  private final Supplier<List<NodeId>> searchNodes;
   private final Transport transport;
   private final ClusterClock clock;
   private final ConfirmedClock confirmedClock;
@@ -64,7 +71,9 @@ public final class ClockJumpExchange {
       Transport transport,
       ClusterClock clock,
       ConfirmedClock confirmedClock,
+      Supplier<List<NodeId>> searchNodes,
       BooleanSupplier isSupported) {
+    this.searchNodes = searchNodes;
     this.isSupported = isSupported;
     this.transport = transport;
     this.clock = clock;
@@ -81,23 +90,60 @@ public final class ClockJumpExchange {
     return advanceCount == confirmedClock.getAcceptedAdvanceCount();
   }
 
+  /**
+   * Returns the highest origin by which this node may expire documents, or empty while no majority
+   * has one. Call it before reading the clock, which counts an advance of this limit.
+   */
+  private OptionalLong findMaxOrigin() {
+    if (clock.listPeers().isEmpty()) {
+      return OptionalLong.of(Long.MAX_VALUE);
+    }
+    long majorityOrigin = clock.getMajorityOrigin();
+    return majorityOrigin == Long.MIN_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(majorityOrigin + ClusterClock.TOLERANCE_MILLIS);
+  }
+
   private Report createReport() {
     int advanceCount = informedAdvanceCount;
+    long maxOrigin = findMaxOrigin().orElse(Long.MIN_VALUE);
     ConfirmedClock.Reading reading = confirmedClock.readClock();
     return new Report(
         reading.confirmedOrigin() + clock.getMonotonicMillis(),
         reading.hasJump(),
-        isInformedAt(advanceCount),
+        isInformedAt(advanceCount) && reading.confirmedOrigin() <= maxOrigin,
         clock.isAgreed(reading.confirmedOrigin()));
   }
 
-  /** Returns the time without unconfirmed jumps, or empty while this node may have missed one. */
+  /**
+   * Returns the time without unconfirmed jumps, limited to the time that a majority of the nodes
+   * has reached. Empty while that is unknown, or while this node may have missed a jump.
+   */
   public OptionalLong findConfirmedMillis() {
     int advanceCount = informedAdvanceCount;
-    long confirmedMillis = confirmedClock.getEpochMillis();
-    return isInformedAt(advanceCount) || !isSupported.getAsBoolean()
-        ? OptionalLong.of(confirmedMillis)
+    OptionalLong maxOrigin = findMaxOrigin();
+    long confirmedOrigin = confirmedClock.readClock().confirmedOrigin();
+    return maxOrigin.isPresent() && (isInformedAt(advanceCount) || !isSupported.getAsBoolean())
+        ? OptionalLong.of(
+            Math.min(confirmedOrigin, maxOrigin.getAsLong()) + clock.getMonotonicMillis())
         : OptionalLong.empty();
+  }
+
+  /**
+   * Returns whether expiry is stopped or late for lack of a majority, except just after a start.
+   */
+  public boolean isWaitingForMajority() {
+    return hasRunFor(STARTUP_TIMEOUT)
+        && findConfirmedMillis().orElse(Long.MIN_VALUE)
+            < confirmedClock.getEpochMillis() - ClusterClock.TOLERANCE_MILLIS;
+  }
+
+  private boolean hasRunFor(Duration duration) {
+    return clock.getMonotonicMillis() - startMillis >= duration.toMillis();
+  }
+
+  private List<NodeId> appendSearchNodes(List<NodeId> nodes) {
+    return Stream.concat(nodes.stream(), searchNodes.get().stream()).distinct().toList();
   }
 
   /** Call once; it reschedules itself. */
@@ -117,15 +163,28 @@ public final class ClockJumpExchange {
     List<NodeId> peers = clock.listPeers();
     long requestMillis = clock.getMonotonicMillis();
     int advanceCount = confirmedClock.getAcceptedAdvanceCount();
-    return collectResults(peers, peer -> requestAnswer(peer, requestMillis))
+    boolean isInformed = advanceCount == informedAdvanceCount;
+    List<NodeId> targets =
+        (isInformed ? peers : appendSearchNodes(peers))
+            .stream().filter(node -> !node.equals(transport.getLocalNode())).toList();
+    return collectResults(targets, target -> requestAnswer(target, requestMillis))
         .thenCompose(
             answers -> {
-              if (advanceCount != informedAdvanceCount) {
-                adoptJumps(answers, peers.size(), advanceCount);
+              List<Answer> votes =
+                  answers.stream().filter(answer -> peers.contains(answer.node)).toList();
+              if (!isInformed) {
+                adoptJumps(selectWitnesses(answers, votes, peers.size()));
+                // A peer with an agreed time has itself asked a majority, or such a peer.
+                if (inheritAgreedOrigin(votes)
+                    || answers.size() == targets.size()
+                    || (hasRunFor(STARTUP_WAIT)
+                        && ClusterClock.isMajority(votes.size() + 1L, peers.size()))) {
+                  informedAdvanceCount = advanceCount;
+                }
               }
               ConfirmedClock.Reading reading = confirmedClock.readClock();
               long agreeingCount =
-                  answers.stream().filter(answer -> confirms(answer, reading)).count();
+                  votes.stream().filter(answer -> confirms(answer, reading)).count();
               return reading.hasJump() && agreeingCount > peers.size() / 2
                   ? confirmedClock.confirmReading(reading)
                   : completedFuture(null);
@@ -139,39 +198,47 @@ public final class ClockJumpExchange {
         .thenApply(
             report -> {
               long nowMillis = clock.getMonotonicMillis();
-              return Optional.of(new Answer(report, report.confirmedMillis - nowMillis))
+              return Optional.of(new Answer(peer, report, report.confirmedMillis - nowMillis))
                   .filter(_ -> nowMillis - requestMillis <= MajorityClock.TIMEOUT.toMillis());
             });
   }
 
-  private void adoptJumps(List<Answer> answers, int peerCount, int advanceCount) {
-    List<Answer> witnesses = selectWitnesses(answers, peerCount);
+  /** Returns whether one of {@code votes} continues the last time of a majority. */
+  private boolean inheritAgreedOrigin(List<Answer> votes) {
+    OptionalLong agreedOrigin =
+        votes.stream()
+            .filter(answer -> answer.report.isInformed && answer.report.isAgreed)
+            .mapToLong(Answer::confirmedOrigin)
+            .min();
+    agreedOrigin.ifPresent(clock::inheritAgreedOrigin);
+    return agreedOrigin.isPresent();
+  }
+
+  private void adoptJumps(List<Answer> witnesses) {
     witnesses.stream()
         .filter(answer -> answer.report.isInformed)
         .findFirst()
         .ifPresent(answer -> confirmedClock.replaceRestoredOrigin(answer.confirmedOrigin));
     witnesses.forEach(answer -> confirmedClock.adoptJump(answer.confirmedOrigin));
-    boolean hasWaited = clock.getMonotonicMillis() - startMillis >= STARTUP_WAIT.toMillis();
-    if (answers.size() == peerCount
-        || (hasWaited && ClusterClock.isMajority(answers.size() + 1L, peerCount))) {
-      informedAdvanceCount = advanceCount;
-    }
   }
 
   /**
    * Omits the jump of a single peer if this node and half of its peers have that time without one.
    * They are the majority from which that peer then accepts the time.
    */
-  private List<Answer> selectWitnesses(List<Answer> answers, int peerCount) {
+  private List<Answer> selectWitnesses(List<Answer> answers, List<Answer> votes, int peerCount) {
     ConfirmedClock.Reading reading = confirmedClock.readClock();
     List<Answer> witnesses =
         answers.stream().filter(answer -> showsJump(answer, reading.origin())).toList();
     long agreeingCount =
-        answers.stream()
+        votes.stream()
             .filter(answer -> answer.report.isAgreed && confirms(answer, reading))
             .count();
     boolean isOutvoted =
-        witnesses.size() == 1 && !reading.hasJump() && 2 * agreeingCount >= peerCount;
+        witnesses.size() == 1
+            && !reading.hasJump()
+            && peerCount > 0
+            && 2 * agreeingCount >= peerCount;
     return isOutvoted && witnesses.getFirst().report.hasJump ? List.of() : witnesses;
   }
 
@@ -211,11 +278,11 @@ public final class ClockJumpExchange {
                       .formatted(FeatureLevel.FOURTH, nodes)));
     }
     return collectResults(
-            nodes,
+            appendSearchNodes(nodes),
             node ->
                 transport
                     .request(node, CONFIRM_CLOCK, Empty.INSTANCE, CONFIRMATION_TIMEOUT)
-                    .thenApply(_ -> Optional.of(node)))
+                    .thenApply(_ -> Optional.of(node).filter(nodes::contains)))
         .thenAccept(
             confirmedNodes -> {
               if (confirmedNodes.size() <= nodes.size() / 2) {

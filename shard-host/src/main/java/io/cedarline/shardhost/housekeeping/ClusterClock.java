@@ -11,7 +11,9 @@ import io.cedarline.common.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -55,6 +57,8 @@ public final class ClusterClock implements Clock {
   private volatile CompletableFuture<Void> stepComparison = CompletableFuture.completedFuture(null);
   private volatile OptionalLong maxUndisputedOrigin = OptionalLong.empty();
   private volatile OptionalLong lastAgreedOrigin = OptionalLong.empty();
+  private volatile long majorityOrigin = Long.MIN_VALUE;
+  private volatile boolean hasEverAgreed;
   private volatile boolean hasSteppedForward;
   private @Nullable Comparison comparison;
   private boolean isConfirmed;
@@ -90,7 +94,24 @@ public final class ClusterClock implements Clock {
 
   /** Returns whether a majority has agreed in any comparison of this process. */
   boolean hasEverAgreed() {
-    return lastAgreedOrigin.isPresent();
+    return hasEverAgreed;
+  }
+
+  /**
+   * Returns the highest origin that a majority of the clocks has reached since the last agreement,
+   * or {@link Long#MIN_VALUE} while none is known. Only a majority of fast clocks makes it too
+   * high.
+   */
+  long getMajorityOrigin() {
+    return majorityOrigin;
+  }
+
+  /** Takes over the agreed origin of a running peer, unless this process has seen an agreement. */
+  synchronized void inheritAgreedOrigin(long origin) {
+    if (!hasEverAgreed) {
+      lastAgreedOrigin = OptionalLong.of(origin);
+      majorityOrigin = Math.max(majorityOrigin, origin);
+    }
   }
 
   /** Returns whether {@code origin} continues the last time on which a majority agreed. */
@@ -191,7 +212,8 @@ public final class ClusterClock implements Clock {
     loop.schedule(CHECK_INTERVAL, () -> checkPeriodically(loop));
   }
 
-  private void checkWallClock() {
+  /** Starts a comparison if one is due, as it is once this node has its first peers. */
+  public void checkWallClock() {
     Comparison started = prepareComparison(false);
     if (started != null) {
       started.sendRequests();
@@ -232,6 +254,11 @@ public final class ClusterClock implements Clock {
 
   List<NodeId> listPeers() {
     return listNodes().stream().filter(node -> !node.equals(transport.getLocalNode())).toList();
+  }
+
+  /** Counts this node and its peers, or returns 0 while the cluster's nodes are unknown. */
+  int countClocks() {
+    return listNodes().isEmpty() ? 0 : listPeers().size() + 1;
   }
 
   /** Returns the delay between requests to all peers, which limits the rate in a large cluster. */
@@ -298,8 +325,12 @@ public final class ClusterClock implements Clock {
                 || peerOrigins.size() == peers.size()
                 || peerOrigins.stream()
                     .allMatch(other -> isWithinTolerance(origins.getEffectiveOrigin(), other));
+        long reachedOrigin = computeReachedOrigin();
+        majorityOrigin =
+            agreedOrigin == null ? Math.max(majorityOrigin, reachedOrigin) : reachedOrigin;
         if (agreedOrigin != null) {
           lastAgreedOrigin = OptionalLong.of(origins.getEffectiveOrigin());
+          hasEverAgreed = true;
         }
         if (!peerOrigins.isEmpty()) {
           maxUndisputedOrigin =
@@ -315,10 +346,33 @@ public final class ClusterClock implements Clock {
     }
 
     private boolean hasMajority(long origin) {
-      return isMajority(peerOrigins.size() + 1L, peers.size())
-          && isMajority(
-              streamOrigins().filter(other -> isWithinTolerance(origin, other)).count(),
-              peers.size());
+      return isMajority(countVotes(origin), peers.size());
+    }
+
+    private long countVotes(long origin) {
+      return streamOrigins().filter(other -> isWithinTolerance(origin, other)).count();
+    }
+
+    /** Returns {@link Long#MIN_VALUE} if only a minority has answered. */
+    private long computeReachedOrigin() {
+      return streamOrigins()
+          .sorted(Comparator.reverseOrder())
+          .skip((peers.size() + 1) / 2)
+          .findFirst()
+          .orElse(Long.MIN_VALUE);
+    }
+
+    /**
+     * Returns the wall clock's origin if it continues an inherited agreement. Otherwise, returns an
+     * origin that several clocks and half of all share, because no other can have a majority.
+     */
+    private Optional<Long> findInitialOrigin() {
+      return isAgreed(origins.wallOrigin)
+          ? Optional.of(origins.wallOrigin)
+          : streamOrigins()
+              .filter(
+                  origin -> countVotes(origin) >= Math.max(2, Math.ceilDiv(peers.size() + 1, 2)))
+              .findFirst();
     }
 
     /**
@@ -326,6 +380,10 @@ public final class ClusterClock implements Clock {
      * correction also stays while only a minority answers.
      */
     private long breakTie() {
+      Optional<Long> initialOrigin = hasEverAgreed ? Optional.empty() : findInitialOrigin();
+      if (initialOrigin.isPresent()) {
+        return initialOrigin.get();
+      }
       long origin = origins.getEffectiveOrigin();
       return (isOverruled && !isMajority(peerOrigins.size() + 1L, peers.size()))
               || peerOrigins.stream().anyMatch(other -> isWithinTolerance(origin, other))

@@ -52,6 +52,9 @@ public final class ConfirmedClock {
 
   private int acceptedAdvanceCount;
 
+  /** {@link ClusterClock#getMajorityOrigin} at the last reading. */
+  private long majorityOrigin = Long.MIN_VALUE;
+
   /**
    * The confirmed origin before a backward step that no majority has agreed on, or {@link
    * Long#MIN_VALUE}. A return to it is no jump.
@@ -122,7 +125,13 @@ public final class ConfirmedClock {
     boolean isStarting = !wasCompared;
     wasCompared = clock.hasEverAgreed();
     long origin = readOrigin();
-    int nodeCount = clock.listNodes().size();
+    int nodeCount = clock.countClocks();
+    long formerMajorityOrigin = majorityOrigin;
+    majorityOrigin = clock.getMajorityOrigin();
+    // The majority can reach this node's time through a step that only a peer has seen.
+    if (isStarting && majorityOrigin > formerMajorityOrigin + ClusterClock.TOLERANCE_MILLIS) {
+      acceptedAdvanceCount++;
+    }
     // The first majority overrules a clock that started slow or stepped back, which is no jump.
     boolean acceptsChange =
         nodeCount == 0 || (isStarting && !reading.hasJump() && !clock.hasSteppedForward());
@@ -219,7 +228,7 @@ public final class ConfirmedClock {
   }
 
   private synchronized boolean needsSoleFile() {
-    return clock.listNodes().size() == 1 || soleOrigin < reading.confirmedOrigin;
+    return clock.countClocks() == 1 || soleOrigin < reading.confirmedOrigin;
   }
 
   private synchronized long getSoleMillis() {

@@ -68,11 +68,16 @@ public final class MajorityClock {
 
   /**
    * Samples the voters of {@code membership}, or other nodes if it has only one. The result is at
-   * most the local time without its unconfirmed jumps. Call it only if {@link #isReady}.
+   * most the local time without its unconfirmed jumps. Fails unless {@link #isReady}.
    */
   CompletableFuture<Long> readEpochMillis(Membership membership) {
-    long localMillis =
-        Math.min(runtime.getClock().getEpochMillis(), confirmedTime.get().orElseThrow());
+    OptionalLong confirmedMillis = confirmedTime.get();
+    if (confirmedMillis.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new CedarlineException(
+              ErrorType.NO_QUORUM, "no majority of the nodes has confirmed this node's time"));
+    }
+    long localMillis = Math.min(runtime.getClock().getEpochMillis(), confirmedMillis.getAsLong());
     List<NodeId> nodes = selectNodes(membership);
     if (nodes.size() == 1) {
       return CompletableFuture.completedFuture(localMillis);
