@@ -27,5 +27,7 @@ restart it would spread. So the result of the [first comparison with a majority]
 wall clock never stepped was wrong once clocks were [compared every minute](bugs/core-71-drifted-clock.md): the last node that a step reaches
 follows the majority first, and would never see a jump.
 
+Expiry is also limited to the [time that a majority has reached](bugs/core-240-disputed-minority-expires-documents.md), at every level.
+
 What remains: a majority that was stopped during the step, and reaches no witness at its start, trusts its clocks. It has the same inputs as a
 cluster that was off for two days.

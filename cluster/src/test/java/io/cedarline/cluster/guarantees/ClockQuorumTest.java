@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.cluster.simulation.TestDocuments;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.state.NodeRole;
 import java.time.Duration;
 import java.util.List;
@@ -96,6 +97,22 @@ class ClockQuorumTest {
 
     assertThat(countDocumentsLater()).isEqualTo(DOCUMENT_COUNT);
     assertThat(listProblems()).anyMatch(problem -> problem.contains("[n0] delays expiry by"));
+  }
+
+  @Test
+  @KnownIssue(id = "core-222", message = "expired documents")
+  void correctionOfASlowClockBesideADisputedNodeCausesNoJump() {
+    startCluster(3);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNode(0).start();
+    restartNodes(List.of(cluster.getNode(1)), STEP.negated());
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.getNode(1).getRuntime().shiftWallClock(STEP);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNode(2).start();
+    saveDocuments(Duration.ofHours(-1));
+
+    assertThat(countDocumentsLater()).as("expired documents").isZero();
   }
 
   @ParameterizedTest
