@@ -1,11 +1,11 @@
-# core-243: a resumed load of 0.4.0 changes the scale of a `rank_feature` without a warning
+# core-243: a resumed load of 0.4.0 changed the scale of a `rank_feature` without a warning
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes. No release has it.
 
-- Severity: low (wrong values, narrow input).
-- Promise: C7; docs/load.md: a load that 0.4.0 began "keeps its reading".
-- Trigger: the column has `1.234` and `1.234.567` but no comma, and the command has no option.
-- Cause: `CsvColumns.isReinterpreted` tests for an option or a comma, but not for an inferred thousands separator.
-- Script: `load/resumed_load_rescales_rank_features.py`
-- `VIOLATION: the resumed load exited with 0 and 0 warnings; 50 cells 1.234 and one 1.234.567 became {1.234: 30, 1234.0: 20, 1234567.0: 1}`
-- Caused by a recent fix: no; 76b65d63 misses this case. New since 0.4.0.
+- **Symptom.** 50 cells `1.234` and one `1.234.567` gave 30 documents with 1.234 and 20 with 1234, with exit code 0.
+- **Cause.** `CsvColumns.isReinterpreted` listed the values and options that give another result than in 0.4.0, and missed an inferred thousands separator. It also missed `1 234`, and the types of [clients-233](clients-233-resumed-load-keeps-placeholders.md).
+- **Fix.** The mapped type decides, and not the values. Each column whose type had no conversion in 0.4.0 is in the digest, and a load of that release keeps sending it as text.
+- **Same mistake elsewhere.** The new conversion of such a column could refuse the resumption, as for `1.234` alone in a file with semicolons, and the option that it named was refused as another option. That error now stops only a new load.
+- **Test.** `LoadMappingsTest.aLoadOfAnEarlierReleaseKeepsItsConversionOfEachType` and `anAmbiguousValueThatAnEarlierReleaseDidNotConvertStopsOnlyANewLoad` failed without the fix. The script is `load/resumed_load_rescales_rank_features.py`.
+- **Cost.** The warning also names a column whose values both conversions read alike. The loader of 0.4.0 refuses to resume a load of this release with such a column. The remaining rows keep the reading of 0.4.0, by which the server rejects `1.234.567`.
+- **Rejected on paper.** Comparing both conversions of every cell is exact, but needs another pass over the file before the digest is known.

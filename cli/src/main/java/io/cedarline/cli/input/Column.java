@@ -79,7 +79,7 @@ final class Column {
 
   /**
    * Returns a column that ignores the options and leaves parsing to the field, as release 0.4.0 did
-   * for a {@code rank_feature} and for a date with a format.
+   * for a date with a format, and for each type without a conversion in that release.
    */
   static Column createUnconverted(ColumnTypes.Field target) {
     return target.format() == null

@@ -133,7 +133,7 @@ final class CsvColumns {
     return new ColumnTypes(usedFields, List.of(fields, formerlyUsedFields));
   }
 
-  /** Returns the fields, by column index, whose cells release 0.4.0 could give other values. */
+  /** Returns the fields, by column index, whose conversion differs from that of release 0.4.0. */
   private Map<Integer, ColumnTypes.Field> findReinterpretedFields(FieldMappings mappings) {
     Map<Integer, ColumnTypes.Field> fields = findFields(mappings, _ -> {});
     fields
@@ -143,15 +143,20 @@ final class CsvColumns {
     return fields;
   }
 
-  private boolean isReinterpreted(
+  /**
+   * Release 0.4.0 applied no option to a date with a format. It sent each type for which it had no
+   * conversion, including {@code rank_feature}, as text without null markers and in NFKC.
+   */
+  private static boolean isReinterpreted(
       ColumnTypes.Field field, ColumnProfile profile, FieldMappings mappings) {
     if (field.format() != null) {
       return profile.getDates().hasColumnPattern() || profile.getDates().matchesCustomStyle();
     }
-    return "rank_feature".equals(mappings.findType(field.name()))
-        && (fileStyle == NumberStyle.COMMA
-            || profile.hasDeclaredNumberStyle()
-            || profile.hasComma());
+    String mappedType = mappings.findType(field.name());
+    return mappedType != null
+        && Column.isText(mappedType)
+        && !FORMER_TEXT_TYPES.contains(mappedType)
+        && !profile.isEmptyAs(field.type());
   }
 
   /** See {@link RowSource#listReinterpretedColumns}. */
@@ -186,10 +191,7 @@ final class CsvColumns {
     Map<String, ObjectNode> definitions = newFields.completeDefinitions(namesByPath.keySet());
     checkColumnOptions(fields);
     checkFileStyle(fields);
-    fields.forEach(
-        (i, field) ->
-            columns.put(
-                i, new Column(field, profiles.get(i), fileStyle, defaultsToPoint, options)));
+    fields.forEach((i, field) -> columns.put(i, createColumn(field, profiles.get(i), mappings)));
     checkLists(fields, mappings);
     String datePattern = options.parseDatePatterns().fileValue();
     if (datePattern != null
@@ -199,6 +201,20 @@ final class CsvColumns {
               .formatted(datePattern));
     }
     return definitions;
+  }
+
+  /** A conversion that release 0.4.0 lacked must not refuse a load that this release continues. */
+  private Column createColumn(
+      ColumnTypes.Field field, ColumnProfile profile, FieldMappings mappings) {
+    try {
+      return new Column(field, profile, fileStyle, defaultsToPoint, options);
+    } catch (IllegalArgumentException e) {
+      if (!isReinterpreted(field, profile, mappings)) {
+        throw e;
+      }
+      options.reportAmbiguity(e);
+      return Column.createUnconverted(field);
+    }
   }
 
   /** Reports an option that names a column with values that it would not convert. */

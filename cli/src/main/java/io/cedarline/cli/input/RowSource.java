@@ -24,7 +24,7 @@ public interface RowSource {
    */
   ColumnTypes findColumnTypes(FieldMappings mappings);
 
-  /** Returns the columns whose dates or numbers release 0.4.0 passed to the field unconverted. */
+  /** Returns the columns whose conversion differs from that of release 0.4.0. */
   default List<String> listReinterpretedColumns(FieldMappings mappings) {
     return List.of();
   }

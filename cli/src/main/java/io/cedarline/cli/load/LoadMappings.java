@@ -71,9 +71,10 @@ final class LoadMappings {
     if (hasFormerConversion(digest)) {
       source.useFormerConversion(description.mappings());
       warnings.accept(
-          ("an earlier release began this load, and applied neither --date-format nor a decimal"
-                  + " separator to the columns %s. The remaining rows keep that reading. To convert"
-                  + " those columns, load the file into a new index.")
+          ("an earlier release began this load, and sent the columns %s as text in NFKC, without"
+                  + " markers such as n/a, and without applying --date-format or a decimal"
+                  + " separator. The remaining rows keep that reading. To convert those columns,"
+                  + " load the file into a new index.")
               .formatted(reinterpretedColumns));
     }
   }

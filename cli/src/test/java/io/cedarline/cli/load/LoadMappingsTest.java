@@ -1,7 +1,9 @@
 package io.cedarline.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.cedarline.cli.input.Ambiguities;
 import io.cedarline.cli.input.FieldMappings;
 import io.cedarline.cli.input.InputOptions;
 import io.cedarline.cli.input.Row;
@@ -26,6 +28,7 @@ class LoadMappingsTest {
   @TempDir Path directory;
 
   private RowSource source;
+  private Ambiguities ambiguities = new Ambiguities(() -> false);
 
   private LoadMappings createMappings(String type, String content) throws IOException {
     return createMappings("a.csv", "'a':{'type':'%s'},'b':{'type':'%<s'}".formatted(type), content);
@@ -41,6 +44,7 @@ class LoadMappingsTest {
                 .toArray(String[]::new));
     String mappingsJson = "{'properties':{%s}}".formatted(properties).replace('\'', '"');
     FieldMappings mappings = new FieldMappings(Json.MAPPER.readTree(mappingsJson));
+    input.setAmbiguities(ambiguities);
     source = input.scanFile(() -> {});
     return new LoadMappings(
         null,
@@ -59,7 +63,10 @@ class LoadMappingsTest {
   @ValueSource(strings = {"text", "search_as_you_type", "completion", "rank_feature"})
   void theDigestHasTheMappedType(String type) throws IOException {
     LoadMappings mappings = createMappings(type, "a,b\n5,\n");
-    assertThat(mappings.getDigest()).isEqualTo(computeDigestOfFirstColumn(type));
+    assertThat(mappings.matchesDigest(computeDigestOfFirstColumn(type))).isTrue();
+    assertThat(mappings.getDigest().equals(computeDigestOfFirstColumn(type)))
+        .as("release 0.4.0 may resume the load")
+        .isEqualTo(type.equals("text"));
     assertThat(mappings.matchesDigest(computeDigestOfFirstColumn("keyword"))).isFalse();
   }
 
@@ -102,6 +109,46 @@ class LoadMappingsTest {
     mappings.selectConversion(formerDigest, warnings::add);
     assertThat(readFirstDocument()).isEqualTo("{\"a\":\"%s\"}", cell);
     assertThat(warnings).singleElement().asString().contains("columns [a]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "rank_feature       | 1.234 | 1.234.567 | {'a':1234}    | {'a':'1.234'}",
+        "rank_feature       | 1 234 | 5         | {'a':1234}    | {'a':'1 234'}",
+        "search_as_you_type | n/a   | x         | {'a':'n/a'}   | {}",
+        "completion         | Lego™ | x         | {'a':'Lego™'} | {'a':'LegoTM'}"
+      })
+  void aLoadOfAnEarlierReleaseKeepsItsConversionOfEachType(
+      String type, String cell, String nextCell, String document, String formerDocument)
+      throws IOException {
+    LoadMappings mappings = createMappings(type, "a;b\n%s;\n%s;".formatted(cell, nextCell));
+    List<String> warnings = new ArrayList<>();
+
+    mappings.selectConversion(mappings.getDigest(), warnings::add);
+    assertThat(readFirstDocument()).isEqualTo(document.replace('\'', '"'));
+
+    mappings.selectConversion(computeDigestOfFirstColumn(type), warnings::add);
+    assertThat(readFirstDocument()).isEqualTo(formerDocument.replace('\'', '"'));
+    assertThat(warnings).singleElement().asString().contains("columns [a]");
+  }
+
+  @Test
+  void anAmbiguousValueThatAnEarlierReleaseDidNotConvertStopsOnlyANewLoad() throws IOException {
+    String content = "a;b\n1.234;";
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createMappings("rank_feature", content))
+        .withMessageContaining("ambiguous");
+
+    ambiguities = new Ambiguities(() -> true);
+    createMappings("rank_feature", content)
+        .selectConversion(computeDigestOfFirstColumn("rank_feature"), _ -> {});
+    assertThat(readFirstDocument()).isEqualTo("{\"a\":\"1.234\"}");
+    assertThatIllegalArgumentException()
+        .isThrownBy(ambiguities::checkNewLoad)
+        .withMessageContaining("ambiguous");
   }
 
   @Test
