@@ -13,6 +13,9 @@ final class SpellingTally {
   /** A value, and the line that it is on. */
   record Example(long line, String text) {}
 
+  /** The ratio of fewer proofs to the ambiguous values does not tell them from typing errors. */
+  private static final int MIN_PROOF_COUNT = 10;
+
   private final List<? extends Spelling> spellings;
 
   /** For each spelling, the first value that no other accepts. */
@@ -99,9 +102,13 @@ final class SpellingTally {
     return proofCounts.getOrDefault(spelling, 0L);
   }
 
-  /** Returns whether each proof stands against {@code minRatio} ambiguous values or more. */
+  /**
+   * Returns whether the proofs may be typing errors: each stands against {@code minRatio} ambiguous
+   * values or more, or they are few and do not outnumber those.
+   */
   boolean hasRareProofs(int minRatio) {
-    return proofs.keySet().stream().mapToLong(this::countProofs).sum() * minRatio <= ambiguousCount;
+    long proofCount = proofs.keySet().stream().mapToLong(this::countProofs).sum();
+    return proofCount * (proofCount < MIN_PROOF_COUNT ? 1 : minRatio) <= ambiguousCount;
   }
 
   boolean hasProvenSpelling() {

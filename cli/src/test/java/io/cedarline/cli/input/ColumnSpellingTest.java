@@ -14,7 +14,7 @@ class ColumnSpellingTest extends InputFixture {
 
   @Test
   void refusesASeparatorForTheWholeFileThatAColumnDisproves() throws IOException {
-    String content = "km;lat~45.000;13.405~3;52.5200~4;1";
+    String content = "km;lat~45.000;13.405~3;52.5200~4;48.1";
     assertThatThrownBy(() -> readContent(content, COMMA))
         .hasMessageContainingAll("line 3", "52.5200", "'lat=point'", "No row was written");
     assertThat(readContent(content, "--decimal-separator=km=comma"))

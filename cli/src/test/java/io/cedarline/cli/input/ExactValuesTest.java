@@ -155,7 +155,8 @@ a~4471e2~4472               | {'a':'4471e2'}
     assertThatThrownBy(() -> readContent(content + "12,5;x"))
         .hasMessageContainingAll("ambiguous", "'a=point'");
     assertThat(readContent(content + "1.012,5;x")).startsWith("index {} {'a':1234,'b':'x'}");
-    assertThat(readContent(content + "12.5;x")).startsWith("index {} {'a':1.234,'b':'x'}");
+    assertThat(readContent(content + "12.5;x~".repeat(10)))
+        .startsWith("index {} {'a':1.234,'b':'x'}");
   }
 
   @ParameterizedTest
@@ -201,6 +202,32 @@ a~4471e2~4472               | {'a':'4471e2'}
     String content = "a;b~" + (value + ";x~").repeat(rowCount) + mistypedValue + ";x";
     assertThatThrownBy(() -> readContent(content))
         .hasMessageContainingAll("ambiguous", value, "'a=point'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1,999 | 1 | 1",
+        "1,999 | 20 | 1",
+        "1,999 | 20 | 9",
+        "1.999 | 5 | 1",
+        "1.999 | 9 | 9"
+      })
+  void aFewFractionsDoNotDecideTheirColumn(String value, int valueCount, int fractionCount) {
+    String content = "a;b~" + (value + ";x~").repeat(valueCount) + "12,49;x~".repeat(fractionCount);
+    assertThatThrownBy(() -> readContent(content))
+        .hasMessageContainingAll("ambiguous", value, "'a=point'", "'a=comma'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"1,999 | 1 | 2 | 1.999", "1,999 | 90 | 10 | 1.999", "1.999 | 1 | 2 | 1999"})
+  void prevalentFractionsDecideTheirColumn(
+      String value, int valueCount, int fractionCount, String expected) throws IOException {
+    String content = "a;b~" + (value + ";x~").repeat(valueCount) + "12,49;x~".repeat(fractionCount);
+    assertThat(readContent(content)).startsWith("index {} {'a':" + expected + ",'b':'x'}");
   }
 
   @ParameterizedTest
