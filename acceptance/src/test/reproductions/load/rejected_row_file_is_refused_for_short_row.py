@@ -11,6 +11,7 @@ from load_release_support import run_load
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node
 
 ROW_COUNT = 50
+OPTIONS = ("--id-field", "sku", "--trailing-delimiters")
 
 
 def main():
@@ -21,7 +22,7 @@ def main():
         if not CONTROL:
             rows[-1] = rows[-1].removesuffix(",")
         file = write_file(cluster, "export.csv", "\n".join(["sku,price,title", *rows, ""]))
-        output = run_load(cluster, file, "listings", "--id-field", "sku")[1]
+        output = run_load(cluster, file, "listings", *OPTIONS)[1]
         rejected_file, options = parse_rejected_row_advice(output)
         file = write_file(cluster, "corrected.csv", rejected_file.read_text().replace("12x", "12"))
         exit_code, _ = run_load(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.cli.input.CsvReader.Cells;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -117,12 +118,15 @@ final class CsvSource implements RowSource {
 
   private void scanRecords(CsvReader reader, Runnable rowListener) throws IOException {
     NavigableMap<Integer, Long> rowCountsByCellCount = new TreeMap<>();
+    Map<Integer, Long> firstLinesByCellCount = new HashMap<>();
     BackslashEscapes escapes = new BackslashEscapes();
     for (Cells cells = reader.readCells(); cells != null; cells = reader.readCells()) {
       lastRecord = cells;
       escapes.addRecord(cells);
       if (addRecord(cells)) {
-        rowCountsByCellCount.merge(Math.max(cells.values().size(), columnCount), 1L, Long::sum);
+        int cellCount = Math.max(cells.values().size(), columnCount);
+        rowCountsByCellCount.merge(cellCount, 1L, Long::sum);
+        firstLinesByCellCount.putIfAbsent(cellCount, cells.line());
       }
       rowListener.run();
     }
@@ -149,6 +153,27 @@ final class CsvSource implements RowSource {
     if (misfitCount > fitCount) {
       throw createHeaderError();
     }
+    Long firstLine = firstLinesByCellCount.get(maxCellCount);
+    if (firstLine != null && mayHaveShiftedRows(rowCountsByCellCount)) {
+      options.reportAmbiguity(
+          Messages.createFileError(
+              firstLine,
+              "the row has %d values, but the header has %d names, so it either ends in a surplus delimiter or has an unquoted one that shifts its values; pass %s for the former, or put quotes around each value that contains the delimiter"
+                  .formatted(maxCellCount, columnCount, InputOptions.TRAILING_DELIMITERS_OPTION)));
+    }
+  }
+
+  /**
+   * A row that ends in a delimiter equals a shifted one with an empty last column. Numbers and
+   * names can have a comma in every row, so with that delimiter the header must confirm the format.
+   */
+  private boolean mayHaveShiftedRows(NavigableMap<Integer, Long> rowCountsByCellCount) {
+    long shorterRowCount =
+        rowCountsByCellCount.headMap(maxCellCount).values().stream().reduce(0L, Long::sum);
+    return !options.hasTrailingDelimiters
+        && maxCellCount > columnCount
+        && (fitCount - shorterRowCount < shorterRowCount * ROWS_PER_SHORTER_ROW
+            || (maxCellCount != header.values().size() && format.getDelimiterString().equals(",")));
   }
 
   private void rescanRecords() throws IOException {

@@ -28,6 +28,7 @@ public final class InputOptions {
   static final String COLUMN_TYPE_OPTION = "--column-type";
 
   static final String STRICT_QUOTES_OPTION = "--strict-quotes";
+  static final String TRAILING_DELIMITERS_OPTION = "--trailing-delimiters";
   static final String BASE_YEAR_OPTION = "--base-year";
 
   private static final int MIN_BASE_YEAR = 1000;
@@ -90,6 +91,11 @@ public final class InputOptions {
       names = STRICT_QUOTES_OPTION,
       description = "For CSV: a quote at the start of a value is never literal, as in RFC 4180.")
   boolean hasStrictQuotes;
+
+  @Option(
+      names = TRAILING_DELIMITERS_OPTION,
+      description = "For CSV: the surplus delimiters at the end of most rows shift no value.")
+  boolean hasTrailingDelimiters;
 
   @Option(
       names = NumberStyle.OPTION,
@@ -221,12 +227,13 @@ public final class InputOptions {
     if (!isCsv()
         && (delimiter != null
             || hasStrictQuotes
+            || hasTrailingDelimiters
             || !decimalSeparators.isEmpty()
             || !dateFormats.isEmpty()
             || !columnTypes.isEmpty())) {
       throw new IllegalArgumentException(
-          "--delimiter, --strict-quotes, --decimal-separator, --date-format and --column-type apply"
-              + " to CSV only");
+          "--delimiter, --strict-quotes, --trailing-delimiters, --decimal-separator, --date-format"
+              + " and --column-type apply to CSV only");
     }
     if (baseYear != null
         && (baseYear < MIN_BASE_YEAR

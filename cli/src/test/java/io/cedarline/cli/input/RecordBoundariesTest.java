@@ -56,7 +56,7 @@ title,sku,price~lamp, red,A,5~b,B,1~c,C,1 | [red, A]
   @ParameterizedTest
   @ValueSource(strings = {"B,lamp, red,~A,5,2~C,6,~", "B,lamp, red,,~A,5,2,~C,6,,~"})
   void aRowWithMoreCellsThanTheOthersIsRejectedAndDecidesNoType(String rows) throws IOException {
-    assertThat(readContent("sku,price,discount~" + rows))
+    assertThat(readContent(("sku,price,discount~" + rows).replace(',', ';')))
         .satisfiesExactly(
             row -> assertThat(row).startsWith("line 2: the row has"),
             row -> assertThat(row).isEqualTo("index {} {'sku':'A','price':5,'discount':2}"),
@@ -64,16 +64,42 @@ title,sku,price~lamp, red,A,5~b,B,1~c,C,1 | [red, A]
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a,b~1,2,~3,,", "a,b,~1,2~3,", "a,b,~1,2,~3,"})
+  @ValueSource(strings = {"a;b~1;2;~3;;", "a,b,~1,2~3,", "a,b,~1,2,~3,,"})
   void theHeaderOrEveryRowMayEndInADelimiter(String content) throws IOException {
     assertThat(readContent(content)).containsExactly("index {} {'a':1,'b':2}", "index {} {'a':3}");
   }
 
-  @Test
-  void aFewRowsMayLackTheLastDelimiterOfTheOthers() throws IOException {
-    assertThat(readContent("a,b~" + "1,2,~".repeat(10) + "1,2"))
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "a;b~  # ; # --skip-lines=0",
+        "a,b,~ # , # --skip-lines=0",
+        "a,b~  # , # --trailing-delimiters"
+      })
+  void aFewRowsMayLackTheLastDelimiterOfTheOthers(String header, String delimiter, String option)
+      throws IOException {
+    String rows = "1,2,~".repeat(10) + "1,2";
+    assertThat(readContent(header + rows.replace(",", delimiter), option))
         .hasSize(11)
         .containsOnly("index {} {'a':1,'b':2}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sku,price,note~A,12,50,~B,7,05,",
+        "sku,name,note~A,Smith, John,~B,Doe, Jane,",
+        "sku,price,note,~A,12,50,~B,7,",
+        "sku;colors;note;~A;red;green;~B;red;"
+      })
+  void rowsThatMayAllBeShiftedStopTheLoad(String content) throws IOException {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readContent(content))
+        .withMessageContainingAll("line 2", "--trailing-delimiters", "No row was written");
+    assertThat(readContent(content, "--trailing-delimiters"))
+        .hasSize(2)
+        .allMatch(row -> row.startsWith("index"));
   }
 
   @Test
@@ -129,7 +155,9 @@ title,sku,price~lamp, red,A,5~b,B,1~c,C,1 | [red, A]
   @ParameterizedTest
   @ValueSource(strings = {"a,b~", "a,b,~"})
   void aSubsetOmitsTheSurplusDelimitersOfItsFormat(String header) throws IOException {
-    RowSource source = scanFile(writeContent(header + "1,2~3,400,,' '~" + "5,,~".repeat(20)));
+    RowSource source =
+        scanFile(
+            writeContent(header + "1,2~3,400,,' '~" + "5,,~".repeat(20)), "--trailing-delimiters");
     List<String> records = new ArrayList<>();
     source.readRows((_, text) -> records.add(text.formatRecord()));
     assertThat(source.formatHeader() + String.join("", records.subList(0, 3)))
