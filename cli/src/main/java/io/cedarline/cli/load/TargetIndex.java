@@ -129,7 +129,7 @@ final class TargetIndex {
     boolean isAlias = expected.alias() != null;
     JsonNode indices =
         response.status() == 404 ? MissingNode.getInstance() : response.requireSuccess();
-    if (isAlias && !isWriteIndex(expected, name)) {
+    if (isAlias && !isSoleWriteIndex(expected, name)) {
       throw new IOException(
           "alias [%s] was changed during the load. To resume in its earlier index, pass --index %s"
               .formatted(name, expected.name()));
@@ -147,16 +147,26 @@ final class TargetIndex {
   }
 
   /** Returns whether {@code alias} has only {@code index}, and writes to it. */
+  private boolean isSoleWriteIndex(Description index, String alias) throws IOException {
+    JsonNode members = fetchMembers(alias);
+    return members.size() == 1 && isWriteIndex(index, alias, members);
+  }
+
+  /** Returns whether {@code alias} writes to {@code index}, whatever other members it has. */
   boolean isWriteIndex(Description index, String alias) throws IOException {
+    return isWriteIndex(index, alias, fetchMembers(alias));
+  }
+
+  private static boolean isWriteIndex(Description index, String alias, JsonNode members) {
+    JsonNode entry = members.path(index.name()).path("aliases").path(alias);
+    return entry.isObject() && entry.path("is_write_index").asBoolean(members.size() == 1);
+  }
+
+  private JsonNode fetchMembers(String alias) throws IOException {
     // Unlike [/_alias/NAME], which selects all indices, this needs no metadata majority.
     ApiResponse response =
         sendRequest("GET", "/" + ApiClient.encodeComponent(alias) + "/_alias", null);
-    if (response.status() == 404) {
-      return false;
-    }
-    JsonNode indices = response.requireSuccess();
-    JsonNode entry = indices.path(index.name()).path("aliases").path(alias);
-    return indices.size() == 1 && entry.isObject() && entry.path("is_write_index").asBoolean(true);
+    return response.status() == 404 ? MissingNode.getInstance() : response.requireSuccess();
   }
 
   void refreshIndex() throws IOException {
