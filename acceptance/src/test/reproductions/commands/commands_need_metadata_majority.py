@@ -11,6 +11,7 @@ import time
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
 EXECUTABLE = os.environ["PREVIOUS_CEDARLINE"] if "--previous" in sys.argv else "bin/cedarline"
+LOAD_OPTIONS = [] if "--previous" in sys.argv else ["--allow-unrecorded"]
 TIMEOUT_SECONDS = int(os.environ.get("COMMAND_TIMEOUT_SECONDS", 20))
 
 
@@ -48,7 +49,14 @@ def main() -> str | None:
             path = cluster.directory / f"{row_id}.ndjson"
             path.write_text(f'{{"sku": "{row_id}", "price": 1}}\n')
             return run_command(
-                "load", str(path), "--id-field", "sku", "--retry-timeout", "5s", *options
+                "load",
+                str(path),
+                "--id-field",
+                "sku",
+                "--retry-timeout",
+                "5s",
+                *options,
+                *LOAD_OPTIONS,
             )
 
         if failure := load_row("first"):

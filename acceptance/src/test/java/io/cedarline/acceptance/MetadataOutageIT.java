@@ -48,7 +48,13 @@ class MetadataOutageIT {
   void loadsIntoAnAlias() throws Exception {
     Path file = Files.writeString(directory.resolve("rows.ndjson"), "{\"sku\":\"L1\"}\n");
 
-    assertSucceeds("load", file.toString(), "--index=current", "--id-field=sku", urlOption);
+    assertSucceeds(
+        "load",
+        file.toString(),
+        "--index=current",
+        "--id-field=sku",
+        "--allow-unrecorded",
+        urlOption);
 
     assertThat(cluster.getClient().get("/listings/_doc/L1").status()).isEqualTo(200);
   }

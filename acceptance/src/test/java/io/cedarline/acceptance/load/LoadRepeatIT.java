@@ -182,7 +182,9 @@ class LoadRepeatIT {
         };
     try (FaultProxy proxy = new FaultProxy(cluster, "", 0, outage)) {
       assertExit(
-          loads.runCommand(proxy.getUrl(), file, index, "--retry-timeout=1s"), 1, "interrupted");
+          loads.runCommand(proxy.getUrl(), file, index, "--retry-timeout=1s", "--allow-unrecorded"),
+          1,
+          "interrupted");
     }
     assertExit(runLoad(), 0, "17 written");
     loads.discardCheckpoints();
@@ -501,7 +503,9 @@ class LoadRepeatIT {
         };
     try (FaultProxy proxy = new FaultProxy(cluster, "", 0, outage)) {
       assertExit(
-          loads.runCommand(proxy.getUrl(), file, index, "--retry-timeout=1s"), 1, "interrupted");
+          loads.runCommand(proxy.getUrl(), file, index, "--retry-timeout=1s", "--allow-unrecorded"),
+          1,
+          "interrupted");
     }
     assertExit(new LoadFixture(cluster, directory).runLoad(file, index), 1, "which rows are saved");
     assertExit(runLoad(), 0, "Resuming after 10 rows");

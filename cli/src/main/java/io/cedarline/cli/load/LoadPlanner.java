@@ -16,7 +16,8 @@ import org.apache.commons.io.function.IORunnable;
  * Finds where a command begins, and keeps the index's record of its load. Of two commands that
  * begin at once, one plans again with the record of the other. One thread owns it.
  *
- * @param needsRecord if not, a file that has no record is loaded without a metadata majority too
+ * @param needsRecord if not, {@code --allow-unrecorded} loads a file that has no record without a
+ *     metadata majority too
  */
 record LoadPlanner(
     LoadRequest request,
@@ -27,6 +28,10 @@ record LoadPlanner(
     Consumer<String> warnings) {
   /** It outlasts an election of the metadata leader. */
   private static final Duration OPTIONAL_RECORD_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final String UNRECORDED_ADVICE =
+      " No row was written. To load the file without a metadata majority, pass --allow-unrecorded;"
+          + " another --state-directory may then write its rows again.";
 
   /** {@code isRecorded} says whether the index has the record of the checkpoint's load. */
   record Start(Checkpoint checkpoint, boolean isRecorded) {}
@@ -51,10 +56,11 @@ record LoadPlanner(
         return new Start(start.markRecorded(), true);
       }
       UUID lastId = LoadRecord.findLastId(records.loads());
-      boolean isOptional =
+      boolean mayBeOptional =
           !needsRecord && records.loads().stream().noneMatch(request::hasContentOf);
-      Checkpoint recorded =
-          start.getRecord().complete() ? start : prepareLoad(start, preparation, isOptional);
+      boolean isComplete = start.getRecord().complete();
+      boolean isOptional = mayBeOptional && (isComplete || request.flags().allowsUnrecorded);
+      Checkpoint recorded = isComplete ? start : prepareLoad(start, preparation, isOptional);
       try {
         if (isOptional
             ? index.tryStoreRecord(recorded.getRecord(), lastId, OPTIONAL_RECORD_TIMEOUT)
@@ -62,10 +68,10 @@ record LoadPlanner(
           return new Start(recorded.markRecorded(), true);
         }
       } catch (MetadataUnavailableException e) {
-        if (!isOptional) {
-          throw e;
+        if (isOptional) {
+          return new Start(start, false);
         }
-        return new Start(start, false);
+        throw mayBeOptional ? new IOException(e.getMessage() + UNRECORDED_ADVICE, e) : e;
       }
     }
   }

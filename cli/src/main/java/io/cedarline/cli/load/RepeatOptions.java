@@ -21,4 +21,13 @@ final class RepeatOptions {
       names = "--allow-duplicates",
       description = "With --append or --restart: loads repeated rows as further documents.")
   boolean allowsDuplicates;
+
+  // Off by default, because it trades exactly-once loading for availability. Turn it on if only one
+  // state directory loads the file. See journal/bugs/clients-206-load-without-metadata-majority.md.
+  @Option(
+      names = "--allow-unrecorded",
+      description =
+          "Loads a file with ids even without a metadata majority. Until the index has its record,"
+              + " another --state-directory would write its rows again.")
+  boolean allowsUnrecorded;
 }
