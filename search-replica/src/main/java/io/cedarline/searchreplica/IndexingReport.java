@@ -9,7 +9,7 @@ import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.common.runtime.FeatureLevel;
 import io.cedarline.common.transport.Lane;
 import io.cedarline.common.transport.Rpc;
-import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.StoredMappings;
 import io.cedarline.shard.state.Generations;
 import io.cedarline.shard.store.StoreChange;
 import io.cedarline.shard.store.StoredValue;
@@ -51,7 +51,7 @@ public record IndexingReport(ShardId shardId, long logIndex, long bytesPerSecond
     int weight =
         featureLevel >= FeatureLevel.FOURTH
                 && active != null
-                && IndexSchema.of(active).hasCompletionContexts()
+                && StoredMappings.hasCompletionContexts(active)
             ? COMPLETION_CONTEXTS_WEIGHT
             : 1;
     long byteCount = entryByteCount / LOG_BYTES_PER_SOURCE_BYTE;

@@ -13,7 +13,7 @@ public enum WorkerPool {
    * #INDEXING}, so a pattern that passes here overflows on no replica, whether compiled or not.
    */
   ANALYSIS,
-  /** Reads, parses and validates the documents of large write requests. */
+  /** Reads, parses and validates the documents of large write requests, and builds schemas. */
   PREFETCH,
   /** Executes searches. */
   SEARCH,

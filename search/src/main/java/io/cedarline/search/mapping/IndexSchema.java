@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
@@ -56,12 +57,18 @@ public final class IndexSchema {
           .executor(Runnable::run)
           .build();
 
+  /**
+   * A full {@link #INSTANCES} prefers frequently used schemas, even replaced versions, to a new
+   * one. This finds a schema that it has refused or evicted, for as long as anything refers to it.
+   */
+  private static final LoadingCache<IndexDefinition, IndexSchema> REACHABLE_INSTANCES =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build(IndexSchema::readStored);
+
   private final IndexDefinition definition;
   private final IndexSettings settings;
   private final IndexAnalyzers analyzers;
   private final MappingParser parser;
   private final ParsedMappings mappings;
-  private final boolean hasCompletionContexts;
 
   /** Why the stored analyzers or mappings cannot be built, or null. */
   private final @Nullable String defect;
@@ -80,16 +87,6 @@ public final class IndexSchema {
     boolean keepsLoneWeekYears = settings.getAnalysisVersion() < 3;
     parser = new MappingParser(analyzers, keepsLoneWeekYears);
     mappings = ParsedMappings.parse(canonicalMappings, parser);
-    hasCompletionContexts =
-        mappings.fields().values().stream()
-            .anyMatch(
-                field ->
-                    field instanceof CompletionFieldType completion
-                        && !completion.getContextNames().isEmpty());
-  }
-
-  public boolean hasCompletionContexts() {
-    return hasCompletionContexts;
   }
 
   private static IndexSchema readStored(IndexDefinition definition) {
@@ -125,7 +122,7 @@ public final class IndexSchema {
    * apply their logs: see {@link #requireUsable}.
    */
   public static IndexSchema of(IndexDefinition definition) {
-    return INSTANCES.get(definition, IndexSchema::readStored);
+    return INSTANCES.get(definition, REACHABLE_INSTANCES::get);
   }
 
   /** Returns why this index can neither index nor search documents, if it cannot. */
@@ -234,13 +231,6 @@ public final class IndexSchema {
                 .toString()));
   }
 
-  /** Returns whether a source that {@code previous} accepted may now be indexed differently. */
-  public boolean changesIndexingOf(IndexSchema previous) {
-    return defect != null
-        || previous.defect != null
-        || MappingChanges.affectExistingSources(previous.parseMappingsJson(), parseMappingsJson());
-  }
-
   /**
    * Returns whether {@code later}, of the same generation, analyses queries as this schema does.
    */
@@ -334,7 +324,6 @@ public final class IndexSchema {
    */
   public Optional<String> validate(
       ObjectNode source, LongConsumer costListener, Runnable longTextListener) {
-    requireUsable();
     Supplier<MappingNormalizer> normalizerFactory =
         () -> {
           // New fields make the settings and mappings be parsed several times.
@@ -342,6 +331,42 @@ public final class IndexSchema {
               (definition.mappingsJson().length() + definition.settingsJson().length()) / 4);
           return createNormalizer();
         };
+    return validateSource(source, costListener, longTextListener, normalizerFactory);
+  }
+
+  /**
+   * Like {@link #validate(ObjectNode, LongConsumer, Runnable)}, but returns false at the first new
+   * field, so that its work does not grow with the mappings.
+   */
+  public boolean fitsWithoutNewFields(
+      ObjectNode source, LongConsumer costListener, Runnable longTextListener) {
+    try {
+      return validateSource(
+              source,
+              costListener,
+              longTextListener,
+              () -> {
+                throw new NewFieldException();
+              })
+          .isEmpty();
+    } catch (NewFieldException _) {
+      return false;
+    }
+  }
+
+  @SuppressWarnings("serial")
+  private static final class NewFieldException extends RuntimeException {
+    NewFieldException() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
+
+  private Optional<String> validateSource(
+      ObjectNode source,
+      LongConsumer costListener,
+      Runnable longTextListener,
+      Supplier<MappingNormalizer> normalizerFactory) {
+    requireUsable();
     SourceValidator validator = new SourceValidator(this, parser, normalizerFactory);
     try {
       SourceWalker.walk(mappings.root(), source, validator);

@@ -136,7 +136,9 @@ class InferredIntegersTest {
     IndexSchema schema = withMappings(UPGRADED_SCHEMA, mappings);
 
     assertThat(schema.validate(parseJson(FRACTION))).isEmpty();
-    assertThat(schema.changesIndexingOf(UPGRADED_SCHEMA)).isFalse();
+    assertThat(
+            StoredMappings.changesIndexing(UPGRADED_SCHEMA.getDefinition(), schema.getDefinition()))
+        .isFalse();
   }
 
   @Test

@@ -37,6 +37,7 @@ class MappingChangesTest {
     IndexSchema next =
         IndexSchema.of(
             PREVIOUS.getDefinition().withMappings(PREVIOUS.mergeMappings(parseJson(update))));
-    assertThat(next.changesIndexingOf(PREVIOUS)).isEqualTo(expected);
+    assertThat(StoredMappings.changesIndexing(PREVIOUS.getDefinition(), next.getDefinition()))
+        .isEqualTo(expected);
   }
 }

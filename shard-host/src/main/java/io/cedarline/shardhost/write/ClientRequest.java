@@ -33,6 +33,7 @@ public final class ClientRequest {
   private SourceBudget sourceBudget;
   private int evaluatedDocumentCount;
   private WriteOutcome.@Nullable Refused newFieldRefusal;
+  private NewFieldSources.Rejections rejections = NewFieldSources.Rejections.NONE;
 
   public ClientRequest(ShardId shardId, List<ClientMutation> mutations, long sourceAllowance) {
     sourceBudget = new SourceBudget(0, sourceAllowance);
@@ -68,7 +69,13 @@ public final class ClientRequest {
   ClientEntryBuilder evaluateNextEntry(LeaderLog log, Prefetcher.ReadyChunk chunk, long nowMillis) {
     ClientEntryBuilder builder =
         new ClientEntryBuilder(
-            log, chunk.result(), nowMillis, newFieldRefusal, sourceBudget, analysisChecks);
+            log,
+            chunk.result(),
+            nowMillis,
+            newFieldRefusal,
+            rejections,
+            sourceBudget,
+            analysisChecks);
     evaluatedDocumentCount = loggedDocumentCount;
     while (evaluatedDocumentCount < chunk.endIndex() && !builder.isFull()) {
       DocumentItems items = documents.get(evaluatedDocumentCount++);
@@ -85,6 +92,7 @@ public final class ClientRequest {
     sourceBudget = entry.getSourceBudget();
     loggedDocumentCount = evaluatedDocumentCount;
     analysisChecks.discardResults();
+    rejections = NewFieldSources.Rejections.NONE;
     isEntryOvertaken = false;
     if (isFullyLogged()) {
       answerAfter(applied);
@@ -150,6 +158,10 @@ public final class ClientRequest {
 
   boolean isPartlyLogged() {
     return loggedDocumentCount > 0;
+  }
+
+  void setRejections(NewFieldSources.Rejections rejections) {
+    this.rejections = rejections;
   }
 
   void refuseNewFields(WriteOutcome.Refused refusal) {

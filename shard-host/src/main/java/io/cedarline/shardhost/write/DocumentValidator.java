@@ -38,10 +38,15 @@ public final class DocumentValidator {
     return schemas.getFirst();
   }
 
-  /** Returns whether {@code document} fits every definition without a new field, or throws. */
+  /** Returns false at the first new field of {@code document}, or throws. Builds no schema. */
   boolean fitsWithoutNewFields(ObjectNode document, Consumer<IndexSchema> analysisCheck) {
     return schemas.stream()
-        .allMatch(schema -> validateAgainst(schema, document, analysisCheck).isEmpty());
+        .allMatch(
+            schema ->
+                DocumentErrors.callConfined(
+                    () ->
+                        schema.fitsWithoutNewFields(
+                            document, this::addCost, () -> analysisCheck.accept(schema))));
   }
 
   /**
@@ -53,7 +58,8 @@ public final class DocumentValidator {
   }
 
   /**
-   * Adds the new fields of {@code document}. If it does not fit, throws and adds none.
+   * Adds the new fields of {@code document}. If it does not fit, throws and adds none. It builds
+   * schemas, so an event loop must not call it.
    *
    * @param analysisCheck receives each schema for which the document needs {@link
    *     MappedSource#validateIndexing}

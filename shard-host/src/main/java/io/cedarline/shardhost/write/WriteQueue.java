@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +68,7 @@ public final class WriteQueue {
   private final MappingRegistry mappingRegistry;
   private final ShardBudget analysisBudget;
   private final Prefetcher prefetcher;
+  private final SchemaLoader schemaLoader;
   private final SequencedSet<Item> items = new LinkedHashSet<>();
   private final DocumentOrder documentOrder = new DocumentOrder();
 
@@ -105,6 +105,7 @@ public final class WriteQueue {
     this.mappingRegistry = mappingRegistry;
     this.analysisBudget = analysisBudget;
     this.prefetcher = new Prefetcher(context, scope, log, this::scheduleDrain);
+    this.schemaLoader = new SchemaLoader(scope);
   }
 
   /** Queues {@code request}, or throws a 429 if another client request has waited too long. */
@@ -196,6 +197,11 @@ public final class WriteQueue {
           return;
         }
         items.addFirst(independentEdits.getFirst());
+      }
+      List<IndexDefinition> enforced = log.getPendingState().generations().getEnforcedDefinitions();
+      if (items.getFirst() instanceof ClientItem && !schemaLoader.hasLoaded(enforced)) {
+        schemaLoader.loadSchemas(enforced).thenRun(scope.guard(this::drain));
+        return;
       }
       recordCount +=
           switch (items.getFirst()) {
@@ -290,10 +296,9 @@ public final class WriteQueue {
             () ->
                 request.evaluateNextEntry(
                     log, prefetcher.getNextChunk(request), context.getEpochMillis()));
-    Optional<IndexDefinition> extended = builder.findExtendedDefinition();
-    if (extended.isPresent()) {
+    if (!builder.getNewFieldSources().isEmpty()) {
       removeRequest(item);
-      awaitFields(item, extended.get(), builder);
+      awaitFields(item, builder);
     } else if (request.getAnalysisChecks().hasPending()) {
       startAnalysis(item);
     } else {
@@ -378,7 +383,7 @@ public final class WriteQueue {
     scope.execute(this::drain);
   }
 
-  private void awaitFields(ClientItem item, IndexDefinition extended, ClientEntryBuilder builder) {
+  private void awaitFields(ClientItem item, ClientEntryBuilder builder) {
     if (proposedByteCount >= MAX_PROPOSED_BYTES || !proposals.admits(item.request)) {
       awaitingFields.add(item);
       return;
@@ -395,18 +400,22 @@ public final class WriteQueue {
                 requeueAwaitingFields();
               }
             });
-    extendDefinition(extended, builder.createExtender())
+    NewFieldSources sources = builder.getNewFieldSources();
+    scope
+        .supplyAsync(
+            WorkerPool.PREFETCH, () -> sources.mapFields(ClientEntryBuilder.TARGET_BYTE_COUNT))
+        .thenCompose(
+            result -> {
+              item.request.setRejections(result.rejections());
+              return proposeFields(result.validator());
+            })
         .whenComplete(
             (_, failure) -> {
               proposedByteCount -= byteCount;
               if (proposingFields.remove(item)) {
                 awaitingFields.addFirst(item);
               }
-              // After a rollover's end, the requests propose their fields for the new generation.
-              boolean isEnforced =
-                  log.getPendingState().generations().getEnforcedDefinitions().stream()
-                      .anyMatch(enforced -> enforced.generation() == extended.generation());
-              if (failure != null && isEnforced) {
+              if (failure != null) {
                 WriteOutcome.Refused refusal =
                     new WriteOutcome.Refused(
                         ErrorType.NO_QUORUM,
@@ -415,6 +424,25 @@ public final class WriteQueue {
                 awaitingFields.forEach(waiting -> waiting.request.refuseNewFields(refusal));
               }
               requeueAwaitingFields();
+            });
+  }
+
+  private CompletableFuture<Void> proposeFields(DocumentValidator validator) {
+    IndexDefinition extended = validator.findExtendedDefinition().orElse(null);
+    if (extended == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return extendDefinition(extended, validator.createExtender())
+        .thenAccept(_ -> {})
+        .exceptionallyCompose(
+            failure -> {
+              // After a rollover's end, the requests propose their fields for the new generation.
+              boolean isEnforced =
+                  log.getPendingState().generations().getEnforcedDefinitions().stream()
+                      .anyMatch(enforced -> enforced.generation() == extended.generation());
+              return isEnforced
+                  ? CompletableFuture.failedFuture(failure)
+                  : CompletableFuture.completedFuture(null);
             });
   }
 

@@ -6,6 +6,7 @@ import io.cedarline.common.id.HashRange;
 import io.cedarline.common.id.RangePositions;
 import io.cedarline.common.index.IndexDefinition;
 import io.cedarline.search.mapping.IndexSchema;
+import io.cedarline.search.mapping.StoredMappings;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -70,8 +71,7 @@ public record MappingHistory(List<Period> periods, List<RangePeriod> imported) {
 
   MappingHistory recordChange(IndexDefinition previous, IndexDefinition next, long nextSequence) {
     long startSequence = periods.isEmpty() ? 0 : periods.getLast().endSequence;
-    if (startSequence == nextSequence
-        || !IndexSchema.of(next).changesIndexingOf(IndexSchema.of(previous))) {
+    if (startSequence == nextSequence || !StoredMappings.changesIndexing(previous, next)) {
       return this;
     }
     return new MappingHistory(
@@ -81,16 +81,21 @@ public record MappingHistory(List<Period> periods, List<RangePeriod> imported) {
 
   /** Returns the schema that indexes the document of {@code hash} written at {@code sequence}. */
   public IndexSchema selectSchema(long hash, long sequence, IndexSchema latest) {
+    IndexDefinition selected = selectDefinition(hash, sequence, latest.getDefinition());
+    return selected.equals(latest.getDefinition()) ? latest : IndexSchema.of(selected);
+  }
+
+  /** Like {@link #selectSchema}, but builds no schema. */
+  public IndexDefinition selectDefinition(long hash, long sequence, IndexDefinition latest) {
     for (RangePeriod period : imported) {
       if (sequence < period.endSequences().findPosition(hash).orElse(0)
-          && period.definition().generation() == latest.getDefinition().generation()) {
-        return IndexSchema.of(period.definition());
+          && period.definition().generation() == latest.generation()) {
+        return period.definition();
       }
     }
     for (Period period : periods) {
-      if (sequence < period.endSequence
-          && period.definition.generation() == latest.getDefinition().generation()) {
-        return IndexSchema.of(period.definition);
+      if (sequence < period.endSequence && period.definition.generation() == latest.generation()) {
+        return period.definition;
       }
     }
     return latest;
