@@ -137,7 +137,9 @@ class HealthTest {
 
   @Test
   void shardWithoutASearchableReplicaIsRed() {
-    setMaxPoolDelay(WorkerPool.INDEXING, Duration.ofHours(1));
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getRuntime().setServiceTime(WorkerPool.INDEXING, Duration.ofHours(1));
+    }
     cluster.await(writeDocuments());
     cluster.runFor(Duration.ofSeconds(8));
 
