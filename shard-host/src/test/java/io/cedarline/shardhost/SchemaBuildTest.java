@@ -21,12 +21,9 @@ class SchemaBuildTest {
 
   private final ShardCluster cluster = new ShardCluster();
 
-  private CompletableFuture<List<WriteOutcome>> startWithSlowWorker(List<ClientMutation> writes) {
-    cluster
-        .nodes
-        .awaitLeader(ROOT)
-        .getRuntime()
-        .setServiceTime(WorkerPool.PREFETCH, BUILD_DURATION);
+  private CompletableFuture<List<WriteOutcome>> startWithSlowWorker(
+      WorkerPool pool, List<ClientMutation> writes) {
+    cluster.nodes.awaitLeader(ROOT).getRuntime().setServiceTime(pool, BUILD_DURATION);
     return cluster.getLeader(ROOT).write(writes);
   }
 
@@ -35,7 +32,7 @@ class SchemaBuildTest {
     cluster.write(index("a", "1", "{'price':1}"));
     cluster.putMappings("{'properties':{'tag':{'type':'keyword'}}}");
 
-    var write = startWithSlowWorker(List.of(index("a", "2", "{'tag':'red'}")));
+    var write = startWithSlowWorker(WorkerPool.PREFETCH, List.of(index("a", "2", "{'tag':'red'}")));
     cluster.nodes.runFor(BUILD_DURATION.dividedBy(4));
 
     assertThat(write).isNotDone();
@@ -46,7 +43,8 @@ class SchemaBuildTest {
   void otherWritesContinueWhileTheWorkerMapsNewFields() {
     cluster.write(index("a", "1", "{'price':1}"));
 
-    var write = startWithSlowWorker(List.of(index("b", "1", INVALID_NEW_FIELD)));
+    var write =
+        startWithSlowWorker(WorkerPool.MAPPING, List.of(index("b", "1", INVALID_NEW_FIELD)));
 
     assertThat(cluster.write(index("a", "2", "{'price':2}")))
         .isInstanceOf(WriteOutcome.Saved.class);
@@ -77,6 +75,7 @@ class SchemaBuildTest {
     cluster.write(index("a", "first", "{'price':1}"));
     var write =
         startWithSlowWorker(
+            WorkerPool.MAPPING,
             IntStream.range(0, 100)
                 .mapToObj(i -> update("a", "k" + i, "{'mixed%d':[1,'text']}".formatted(i)))
                 .toList());

@@ -15,6 +15,8 @@ public enum WorkerPool {
   ANALYSIS,
   /** Reads, parses and validates the documents of large write requests, and builds schemas. */
   PREFETCH,
+  /** Maps the new fields of writes. In large mappings that takes long, for each shard. */
+  MAPPING,
   /** Executes searches. */
   SEARCH,
   /** Opens and forks document stores. A split holds writes until then, so no copy may delay it. */

@@ -403,7 +403,7 @@ public final class WriteQueue {
     NewFieldSources sources = builder.getNewFieldSources();
     scope
         .supplyAsync(
-            WorkerPool.PREFETCH, () -> sources.mapFields(ClientEntryBuilder.TARGET_BYTE_COUNT))
+            WorkerPool.MAPPING, () -> sources.mapFields(ClientEntryBuilder.TARGET_BYTE_COUNT))
         .thenCompose(
             result -> {
               item.request.setRejections(result.rejections());
