@@ -37,6 +37,13 @@ The action `voter-partition` leaves a leader with only its search replicas, whic
 
 **Wrong guess.** The first row seemed to show that the new check was dead. But search replicas get only committed entries, so counting them cannot commit one.
 
+**A deposed leader's membership.** A leader counts a membership from its append, so the check also accepts the last one in a log. It took that from any reachable replica, also from a
+deposed leader that never commits it. It now reads only the logs that end in the highest term among the reachable ones. If that term began after the write's commit, its election took place
+during the request, and so had a reachable majority itself. Asking which replica led during the request was rejected on paper, because a deposed leader can still report that it leads.
+
+Seeds 1 to 300 pass in all three variants. With a planted leader that commits by its own disk alone, the check fails 7 of 20 seeds with search replicas. No planted bug was found
+that only the tighter form catches. An applied membership is still accepted from any reachable replica, however old.
+
 ## Paths that no seed reached
 
 **Problem.** Every seed formed at the newest level, with one timeout and few searches, and nothing reported which paths the seeds missed.

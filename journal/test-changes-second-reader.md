@@ -115,7 +115,7 @@ No seed, timeout or limit was eased.
 
 | Test | What it no longer detects | What would restore it |
 |---|---|---|
-| The simulator's `MajorityCheck` | It is stricter overall: it checks once, at the acknowledgement. But it accepts the last membership in the log of any reachable replica, also a deposed leader's that is never applied. The former check accepted only applied ones. | Accept an appended membership only from a replica that led the shard during the request. |
+| The simulator's `MajorityCheck` | It is stricter overall: it checks once, at the acknowledgement. But it accepts the last membership in the log of any reachable replica, also a deposed leader's that is never applied. The former check accepted only applied ones. | Since [tightened](checks-that-could-not-fail.md#writes-without-a-majority) by the next reader. |
 | `FeedProcessorTest.readLeavesSlowNodesForAFastOne` | Three slow nodes replace one, with the same limits. That is harder, but the list of exactly two addresses is no longer tested. | Run it with one and with three slow nodes. |
 | `isolated_node_accepts_deleted_user.py`, only its control | It passes on a 401 for health. That is justified: the 401 is the right answer, and the old control failed on it. The run with the trigger is unchanged. | Nothing is needed. |
 

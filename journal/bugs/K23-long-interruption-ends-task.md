@@ -17,3 +17,7 @@ The task still ended if a shard ran for 10 minutes after its write, while anothe
 - **Cost.** One more metadata change for each attempt that saves part of a batch.
 - **Attempt to show a remainder.** The metadata group was left without a leader for 12 minutes after a write, in three variants. The task finished in each; one is now `batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup`.
   By the code, a shard that runs for 10 minutes before its answer is recorded can still end the task with `outcome_unknown_exception`. Nothing is written twice, and the manual states it.
+
+## Below feature level 4
+
+Both fixes need that level. `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfOneShardAtTheThirdLevel` is expected to fail.

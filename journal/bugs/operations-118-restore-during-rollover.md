@@ -9,5 +9,5 @@ A model tester found it on real processes.
 - Script: `backup/restore_during_rollover_expires_kept_documents.py`
 - `VIOLATION: the source keeps 100 acknowledged documents under its accepted rollover, but the restore of a later backup has deleted all but 0`
 - Fix: The exported settings have the longer `expiry.after` of both generations, and no expiry if the field changes. Taking the new generation's expiry was rejected, because a rollover that shortens it can be cancelled. Refusing the backup was rejected, because a rollover can take hours.
-- Test: `BackupJsonTest.backupDuringARolloverExpiresNothingThatEitherGenerationKeeps`.
+- Test: `BackupJsonTest.backupDuringARolloverExpiresNothingThatEitherGenerationKeeps`. With the fix reverted, four of its six cases fail.
 - Cost: after a change of the field, the operator must set the expiry of the restored index. Only `backup` says so, because the manifest has no field for it.

@@ -15,3 +15,7 @@ Found by a model tester of the operator's tools.
 - **Fix.** From feature level 4, the status of an unfinished drain asks the live nodes for such shards (`UnverifiedCopies`), and names one.
 - **Test.** `WrongValueTest.drainReportsAnUnresolvedKey`, which was expected to fail. It also follows the advice, until the shard has moved.
 - **Cost.** One more request to each node, which takes up to 1 s if a node hangs.
+
+## The tests without the fix
+
+A second model reverted each fix later. Both tests failed at their assertion of the `problem`.

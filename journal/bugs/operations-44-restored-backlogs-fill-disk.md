@@ -8,6 +8,7 @@ Found by a model tester of operations; see [its findings](../findings/final-oper
   with all its recipients and their positions in their former feeds. Each part keeps its order whatever the comparison says, so a wrong order could only cost space.
   A later backup keeps only a consumer's own positions. It works for the backups of earlier releases.
 - **Tests.** `RestoreIT.consumersShareTheRestoredEventsAndKeepTheirOwnCursors` and `backup/restored_backlogs_fill_disk.py`.
+  With the backlogs sent one at a time again, the first fails: the restore retains 4.8 MB, and the source 1.2 MB.
 - **Cost.** A log record, a shard command and a page version, all at feature level 4; below it, a restore works as before. Each recipient adds about 50 bytes to an event.
   The command holds one page for each consumer. If a shard split between the copies of two consumers, a part of its events is logged twice.
 

@@ -12,6 +12,8 @@ import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
 import io.cedarline.common.id.NodeId;
 import io.cedarline.common.id.ShardId;
+import io.cedarline.common.runtime.FeatureLevel;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.shard.mutation.IdempotencyKey;
 import java.time.Duration;
@@ -240,7 +242,8 @@ class ByQueryTimeTest {
   @ValueSource(booleans = {false, true})
   void batchWithoutAKeySurvivesALongOutageOfOneShard(boolean isCancelled) {
     ByQueryState.Result result =
-        runTaskBesideOutage(isCancelled, Duration.ofMinutes(12), Duration.ZERO);
+        runTaskBesideOutage(
+            SimulatedCluster.start(1, 3), isCancelled, Duration.ofMinutes(12), Duration.ZERO);
 
     assertThat(result.failures()).isEmpty();
     assertThat(result.changedCount()).isEqualTo(isCancelled ? 2 * BATCH_SIZE : DOCUMENT_COUNT);
@@ -248,7 +251,27 @@ class ByQueryTimeTest {
 
   @Test
   void batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup() {
-    assertThat(runTaskBesideOutage(false, Duration.ofSeconds(1), Duration.ofMinutes(12)).failures())
+    assertThat(
+            runTaskBesideOutage(
+                    SimulatedCluster.start(1, 3),
+                    false,
+                    Duration.ofSeconds(1),
+                    Duration.ofMinutes(12))
+                .failures())
+        .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(id = "K23", message = "longer than its outcomes are kept")
+  void batchWithoutAKeySurvivesALongOutageOfOneShardAtTheThirdLevel() {
+    SimulatedCluster cluster = SimulatedCluster.startAtLevel(1, FeatureLevel.THIRD);
+    cluster.addNode(null);
+    cluster.addNode(null);
+    cluster.awaitAllNodes();
+    cluster.awaitState(state -> state.routes().get(ShardId.METADATA).getVoterNodes().size() == 3);
+
+    assertThat(
+            runTaskBesideOutage(cluster, false, Duration.ofMinutes(12), Duration.ZERO).failures())
         .isEmpty();
   }
 
@@ -256,8 +279,7 @@ class ByQueryTimeTest {
    * Kills a follower during the second batch, and the metadata leader {@code leaderDelay} later.
    */
   private static ByQueryState.Result runTaskBesideOutage(
-      boolean isCancelled, Duration leaderDelay, Duration restartDelay) {
-    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+      SimulatedCluster cluster, boolean isCancelled, Duration leaderDelay, Duration restartDelay) {
     ByQueryFixture fixture =
         new ByQueryFixture(cluster, "{'settings':{'number_of_shards':3,'number_of_replicas':0}}");
     fixture.saveDocuments(DOCUMENT_COUNT, _ -> "{}");

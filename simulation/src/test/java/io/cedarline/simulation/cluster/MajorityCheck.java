@@ -9,6 +9,7 @@ import io.cedarline.raft.Membership;
 import io.cedarline.replication.ReplicaStatus;
 import io.cedarline.simulation.history.Invariant;
 import io.cedarline.simulation.history.WriteRecord;
+import io.cedarline.storage.log.GroupLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -89,13 +90,26 @@ public final class MajorityCheck {
         memberships);
   }
 
-  /** A leader counts a membership from its append, but a status shows only an applied one. */
+  /**
+   * A leader counts a membership from its append, but a status shows only an applied one. A log
+   * that ends in an earlier term than another is omitted, because it can have a deposed leader's
+   * entries.
+   */
   private static Stream<Membership> streamAppendedMemberships(
       List<Machine> machines, ShardId shard) {
-    return machines.stream()
-        .map(machine -> machine.getSimulatedNode().getLogStore().getGroups().get(shard))
-        .filter(Objects::nonNull)
+    List<GroupLog> logs =
+        machines.stream()
+            .map(machine -> machine.getSimulatedNode().getLogStore().getGroups().get(shard))
+            .filter(Objects::nonNull)
+            .toList();
+    long latestTerm = logs.stream().mapToLong(MajorityCheck::getLastTerm).max().orElse(0);
+    return logs.stream()
+        .filter(log -> getLastTerm(log) == latestTerm)
         .flatMap(log -> log.getMemberships().reversed().values().stream().limit(1));
+  }
+
+  private static long getLastTerm(GroupLog log) {
+    return log.getTerm(log.getLastIndex());
   }
 
   private static boolean hasMajority(Membership membership, List<Machine> machines) {
