@@ -158,3 +158,10 @@ Another model, which wrote none of these, read them.
 | `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfOneShard` (K23) | Is no longer an expected failure. | Stricter. It has the same seed, faults and 12 minutes, and also checks the count and a cancelled task. |
 | `OfficialClientRetryIT.theKeyOfAClientTakesPrecedence` | Also runs for Java. | Stricter. |
 | `DiskFaultTest`, `HeapBoundedMergePolicyTest`, `RestoreLineageTest`, `RestoreTest`, `StaleNodeTest`, `WriteCoordinatorTest` | Move steps to helper methods, or follow new parameters. | The same steps and assertions. |
+| `MetadataOutageIT`, `commands_need_metadata_majority.py`, `aliases_make_commands_need_metadata_majority.py`, two tests of `LoadRepeatIT` (clients-206) | Pass `--allow-unrecorded` to `load`. | **Less strict.** They required that the command of 0.4.0 loads a file with ids without a metadata majority, and that command now stops. The faults and assertions are the same. It follows a deliberate fix whose cost is availability, and `LoadWithoutMetadataMajorityTest` requires the refusal. |
+| `load_repeats_file_during_metadata_outage.py` | Accepts a refusal during the outage, and runs both loads again after it. | As strict for repeats, and it now also fails if a row is never written. |
+| `RecordBoundariesTest`, `rejected_row_file_is_refused_for_short_row.py`, `ColumnSpellingTest`, `ExactValuesTest` (clients-178, clients-179) | Some inputs have semicolons, more deciding values, or `--trailing-delimiters`. | A narrower contract, by deliberate fixes: the former inputs now need an option. The assertions are the same, and new cases require the refusals. |
+| `LoadMappingsTest.theDigestHasTheMappedType` | Requires that the digest of 0.4.0 matches, and is equal only for `text`. | As strict for resuming a load of 0.4.0. That release can no longer resume such a load of this one. |
+| `green_with_two_managers.py` | Adds the data nodes later, and waits for green or for the advice. | Stricter: health that is yellow for another reason no longer passes. |
+| `HealthTest.shardWithoutASearchableReplicaIsRed` | Each indexing step takes an hour, instead of a random time of up to an hour. | The old set-up was wrong, because a short draw let a replica index. The seed, duration and assertions are the same. |
+| `LoneWeekYearTest`, `SearchCluster`, `MappingChangesTest`, `InferredIntegersTest` | Follow new methods. The first parses its request as a coordinator of level 4. | The same cases. A new test covers level 3. |
