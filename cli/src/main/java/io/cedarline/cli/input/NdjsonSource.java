@@ -38,6 +38,7 @@ final class NdjsonSource implements RowSource {
   private boolean needsIds;
   private boolean hasOwnIds;
   private boolean hasKeysWithoutIds;
+  private boolean hasKeysWithIds;
   private @Nullable JsonConverter converter;
 
   /** Scans the file. */
@@ -49,6 +50,8 @@ final class NdjsonSource implements RowSource {
           needsIds |= row instanceof Row.Write write && write.needsId();
           hasOwnIds |= row instanceof Row.Write write && write.metadata().has(Row.ID);
           hasKeysWithoutIds |= row instanceof Row.Write write && write.hasKeyWithoutId();
+          hasKeysWithIds |=
+              row instanceof Row.Write write && write.hasKey() && write.metadata().has(Row.ID);
           rowListener.run();
         },
         (document, line) -> {
@@ -83,6 +86,11 @@ final class NdjsonSource implements RowSource {
   @Override
   public boolean hasKeysWithoutIds() {
     return hasKeysWithoutIds;
+  }
+
+  @Override
+  public boolean hasKeysWithIds() {
+    return hasKeysWithIds;
   }
 
   @Override

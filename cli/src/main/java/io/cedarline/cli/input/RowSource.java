@@ -46,6 +46,11 @@ public interface RowSource {
     return false;
   }
 
+  /** Returns whether some row has both its own key and an id. */
+  default boolean hasKeysWithIds() {
+    return false;
+  }
+
   /** Passes the target of each row, in the file's order. */
   void readTargets(Consumer<RowTarget> consumer) throws IOException;
 

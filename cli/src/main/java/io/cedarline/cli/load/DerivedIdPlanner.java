@@ -114,6 +114,9 @@ record DerivedIdPlanner(
         replaced != null && !replacesRows
             ? request.createSuccessorRecord(replaced)
             : request.createRecord(replacesRows);
+    if (replaced != null || history.isSuperseded(request)) {
+      RestartCheck.checkKeyedRows(repeatedRows.source());
+    }
     long documentCount = index.countDocuments();
     if (replaced == null && documentCount > 0) {
       checkNoForgottenLoad();

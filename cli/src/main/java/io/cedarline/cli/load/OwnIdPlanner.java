@@ -43,8 +43,12 @@ record OwnIdPlanner(
       }
     }
     checkLegacyKeys(local);
-    return history.createCheckpoint(
-        request, request.createRecord(false), Kind.OWN_IDS, previous != null || isSuperseded);
+    LoadRecord record = request.createRecord(false);
+    boolean isRestart = previous != null || isSuperseded;
+    if (isRestart) {
+      RestartCheck.checkKeyedRows(source);
+    }
+    return history.createCheckpoint(request, record, Kind.OWN_IDS, isRestart);
   }
 
   /** Returns null if {@code --restart} must begin a new load. */
