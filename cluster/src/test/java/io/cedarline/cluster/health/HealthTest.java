@@ -272,10 +272,6 @@ class HealthTest {
     cluster.runFor(Duration.ofSeconds(1));
   }
 
-  private void setMaxPoolDelay(WorkerPool pool, Duration maxDelay) {
-    cluster.getNodes().forEach(node -> node.getRuntime().setMaxPoolDelay(pool, maxDelay));
-  }
-
   private CompletableFuture<?> writeDocuments() {
     return TestDocuments.writeBulk(
         cluster.getAnyProcess(),
