@@ -10,3 +10,4 @@ through the node that was still wrong deleted 60 of 60 live documents.
   One wrong clock or one absent node therefore refuses no task.
 - **Tests.** `ByQueryTimeTest.correctedMajorityDecidesNowAtOnce` and `disputeThatAStoppedNodeCouldDecideRefusesNow` fail without the fix. The script is `clocks/corrected_majority_is_ignored_for_now.py`.
 - **Cost.** One request to each node for such a task. One wrong clock beside one stopped node of three now gives a 503 on the right node too.
+  `ByQueryTimeTest.fastPeerBesideAStoppedOneDoesNotRefuseNow` shows that, and is expected to fail.

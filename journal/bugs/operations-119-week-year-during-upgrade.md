@@ -17,6 +17,7 @@ is from level 4, so raising the level does not change a running task or scroll.
 
 - Tests: `LoneWeekYearTest.yearIsWeekBasedUntilTheCoordinatorIsAtLevel4`, which failed with the former reading, and `search/request_year_is_calendar_year_in_every_api.py`.
 - Cost: the correction waits for level 4. Each search there takes one more traversal of its JSON, and a `wrapper` is decoded twice.
+  `search/request_year_is_week_based_at_level_3.py` shows the reading below that level, and is expected to fail.
 
 ## Options that were not built
 

@@ -28,3 +28,4 @@ A node buffers two documents for each text, down to the score of its last option
 - Tests: the script, and `DistinctCompletionTest`, which compares with a selection from all inputs. Its three cases with several nodes failed without the coordinator's fallbacks.
 - Cost: a node holds and sends up to `size` inputs for each option, which count towards the request's memory.
 - Below level 4, the rounds of 0.4.0 remain, because its nodes return no fallbacks. They hide B at every size.
+  `search/unused_input_hides_document_at_level_3.py` shows that, and is expected to fail.

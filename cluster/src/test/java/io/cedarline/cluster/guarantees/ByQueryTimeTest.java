@@ -6,6 +6,7 @@ import static io.cedarline.cluster.guarantees.ByQueryFixture.parseQuotedJson;
 import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
 import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarline.cluster.simulation.SimulatedCluster;
@@ -153,6 +154,19 @@ class ByQueryTimeTest {
 
     assertThatThrownBy(() -> fixture.submitTask("{'range':{'ends_at':{'lt':'now'}}}"))
         .hasMessageContaining("no majority of the nodes agrees on the time");
+  }
+
+  @Test
+  @KnownIssue(id = "core-162", message = "no majority of the nodes agrees on the time")
+  void fastPeerBesideAStoppedOneDoesNotRefuseNow() {
+    ByQueryFixture fixture = createFixture(3, "24h");
+    fixture.cluster.runFor(Duration.ofSeconds(5));
+    fixture.cluster.getNode(2).kill();
+    fixture.cluster.getNode(1).getRuntime().shiftWallClock(Duration.ofDays(2));
+    fixture.cluster.runFor(Duration.ofSeconds(15));
+
+    assertThatCode(() -> fixture.submitTask("{'range':{'ends_at':{'lt':'now'}}}"))
+        .doesNotThrowAnyException();
   }
 
   @ParameterizedTest
