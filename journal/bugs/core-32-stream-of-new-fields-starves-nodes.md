@@ -18,3 +18,4 @@ Found by a model tester, on real processes; see [its findings](../findings/last-
 - **Remainder.** Below level 4, and during a rollover, whose two generations must change together, nodes still compete by compare-and-set.
   `writes/stream_of_new_fields_starves_nodes_at_level_3.py` had 369 failures in 990 writes. At a load average of 85, its control with one shard failed too, with 80 and 177,
   so the script does not separate starvation from the [cost of each new field](J35-mappings-without-budget.md#measurements).
+  `writes/stream_of_new_fields_starves_nodes_during_rollover.py` had 171 failures in its one run, 98 of them 429s, and none without the rollover. It does not separate starvation from the rollover's load either.
