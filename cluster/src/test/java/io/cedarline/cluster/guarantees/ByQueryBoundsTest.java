@@ -17,6 +17,7 @@ import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.metadata.security.CredentialCommands;
 import io.cedarline.metadata.state.ByQueryState;
 import io.cedarline.metadata.state.Credential;
+import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.Task;
 import io.cedarline.shard.event.Origin;
 import io.cedarline.shard.mutation.IdempotencyKey;
@@ -202,6 +203,20 @@ class ByQueryBoundsTest {
           assertRolloverRefused(fixture, "");
           addField(fixture, "'note':{'type':'text'}");
         });
+  }
+
+  @Test
+  void newFieldCopiesNoSettingsIntoATask() {
+    ByQueryFixture fixture = createFixture();
+    IndexMetadata before = fixture.cluster.getState().indices().get(INDEX);
+    String taskId = fixture.startTask(BRAND);
+
+    addField(fixture, "'note':{'type':'text'}");
+
+    ByQueryState.Target target = fixture.getState(taskId).plan().targets().getFirst();
+    assertThat(target.pin().definition().settingsJson()).isEmpty();
+    assertThat(target.findDefinition(fixture.cluster.getState().indices().get(INDEX)))
+        .isEqualTo(before.definition());
   }
 
   @Test

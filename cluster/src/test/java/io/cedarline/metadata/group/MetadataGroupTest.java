@@ -329,6 +329,26 @@ class MetadataGroupTest {
   }
 
   @Test
+  void definitionBudgetCountsTheCopyOfEachReplica() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    ClusterState empty = cluster.getState();
+    cluster.createIndex(
+        "items",
+        "{\"settings\":{\"number_of_shards\":8},\"mappings\":{\"_meta\":{\"notes\":\"%s\"}}}"
+            .formatted("x".repeat(11_000)));
+    ClusterState created = cluster.getState();
+
+    assertThatThrownBy(() -> new DefinitionBudget(80_000).checkGrowth(empty, created))
+        .hasMessageContaining("in one node's replicas");
+    assertThatCode(
+            () -> {
+              new DefinitionBudget(100_000).checkGrowth(empty, created);
+              new DefinitionBudget(1000).checkGrowth(created, created);
+            })
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void definitionBudgetRefusesOnlyGrowth() {
     SimulatedCluster cluster = SimulatedCluster.start(1, 3);
     ClusterState empty = cluster.getState();

@@ -20,14 +20,15 @@ public record IndexDefinition(
     String settingsJson,
     String mappingsJson) {
 
+  /** The replicas of a node and the periods of their histories share equal JSON texts. */
   public static IndexDefinition read(BinaryReader input) {
     return new IndexDefinition(
         input.readString(),
         input.readUuid(),
         input.readVarLong(),
         input.readVarInt(),
-        input.readString(),
-        input.readString());
+        input.readString().intern(),
+        input.readString().intern());
   }
 
   public void write(BinaryWriter output) {

@@ -107,7 +107,7 @@ public record ByQueryState(
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Pin pin) {
     /** Returns the definition by which the query is compiled in this target's {@code index}. */
     public IndexDefinition findDefinition(IndexMetadata index) {
-      return pin == null || pin.definition == null ? index.definition() : pin.definition;
+      return pin == null ? index.definition() : pin.resolveDefinition(index.definition());
     }
 
     public Target withPin(Pin newPin) {
@@ -118,7 +118,8 @@ public record ByQueryState(
   /**
    * The meaning of the query in one index at the start.
    *
-   * @param definition null while it equals the active definition of the index
+   * @param definition null while it equals the active definition of the index. Its settings are
+   *     empty while they equal the active ones.
    * @param hasOutdatedValues whether a document may be indexed under an earlier mapping of a field
    *     of the query, so that any rollover can change the matches
    */
@@ -128,6 +129,36 @@ public record ByQueryState(
       boolean hasOutdatedValues) {
     public Pin withDefinition(@Nullable IndexDefinition newDefinition) {
       return new Pin(newDefinition, expansions, hasOutdatedValues);
+    }
+
+    /** Returns this pin with only the parts of {@code pinned} that differ from {@code active}. */
+    public Pin withDifference(IndexDefinition pinned, IndexDefinition active) {
+      if (pinned.equals(active)) {
+        return withDefinition(null);
+      }
+      return withDefinition(
+          pinned.settingsJson().equals(active.settingsJson())
+              ? replaceSettings(pinned, "")
+              : pinned);
+    }
+
+    private IndexDefinition resolveDefinition(IndexDefinition active) {
+      if (definition == null) {
+        return active;
+      }
+      return definition.settingsJson().isEmpty()
+          ? replaceSettings(definition, active.settingsJson())
+          : definition;
+    }
+
+    private static IndexDefinition replaceSettings(IndexDefinition source, String settingsJson) {
+      return new IndexDefinition(
+          source.name(),
+          source.uuid(),
+          source.version(),
+          source.generation(),
+          settingsJson,
+          source.mappingsJson());
     }
   }
 

@@ -139,9 +139,7 @@ public record ByQueryGuard(ClusterState previous, ClusterState next, boolean isR
       checkChange(task, plan, target, pinned, after);
     }
     Pin pin = target.pin();
-    return pin == null
-        ? target
-        : target.withPin(pin.withDefinition(pinned.equals(after.definition()) ? null : pinned));
+    return pin == null ? target : target.withPin(pin.withDifference(pinned, after.definition()));
   }
 
   private static void checkStart(
