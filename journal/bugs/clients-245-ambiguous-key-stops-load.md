@@ -1,6 +1,6 @@
 # clients-245: one row with an ambiguous key stops a load at every run
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: low (a stall with wrong advice; nothing is lost or doubled).
 - Promise: C8, docs/load.md: "A bad row is reported with its line and saved in a file, and the others are loaded."
@@ -10,3 +10,5 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - Release 0.4.0 has the same cases (read, not run).
 - Script: `load/load_stalls_at_ambiguous_key.py`
 - `VIOLATION: two runs exited with [1, 1], and 7999 of the 10000 new rows are loaded`
+- Fix: such a row is rejected with the server's reason, like one with an expired key, and the load continues. The script failed without it.
+- Cost: none.

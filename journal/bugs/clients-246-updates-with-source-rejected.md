@@ -1,6 +1,6 @@
 # clients-246: `load` rejects valid updates that ask for `_source`
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: low (valid rows are not loaded, but are reported, with exit code 3).
 - Promise: C8 (only bad rows are rejected); the remainder of connectors-21.
@@ -10,3 +10,6 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - Release 0.4.0: not run.
 - Script: `load/load_rejects_valid_updates_that_return_source.py`
 - `VIOLATION: 648 valid rows are rejected`
+- Fix: if a request admitted any write, the loader also resends the documents of which every write got a 413. No later write of those is saved, so their order holds. The script failed without it.
+- Rejected on paper: omitting `_source`, because a row with its own key must be sent as `_bulk` would send it.
+- Cost: a row that is itself too large is sent once more.

@@ -11,6 +11,8 @@ from connectors_support import create_index, run_checked_load, run_load, write_f
 
 from cluster import CONTROL, run_reproduction, send_checked, start_single_node
 
+RUNS_IN_CI = True
+
 
 def write_edits(cluster, name, numbers):
     lines = []

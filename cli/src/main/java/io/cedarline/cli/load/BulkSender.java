@@ -75,6 +75,8 @@ final class BulkSender {
         case WriteResult.Failure failure
             when isRowError(failure)
                 || hasExpiredKey(failure)
+                || (item.hasOwnKey()
+                    && hasErrorType(failure, "idempotency_key_ambiguous_exception"))
                 || lacksAlias(item, batch, failure)
                 || (item.namesOtherIndex(description)
                     && hasErrorType(failure, "index_not_found_exception")) ->
@@ -132,8 +134,9 @@ final class BulkSender {
   }
 
   /**
-   * A request has limits for one document, past which all its later writes get a 413. Those are
-   * sent again, in order, until each was the first of its document in a request.
+   * A request has limits for one document and for one shard, past which all later writes of a
+   * document get a 413. Those are sent again, in order, until no earlier write of the request can
+   * have caused that.
    */
   private List<WriteResult> sendWrites(List<Item> items, Checkpoint batch) throws IOException {
     List<Write> writes = items.stream().map(item -> item.toWrite(description, batch)).toList();
@@ -148,12 +151,18 @@ final class BulkSender {
               failure -> failure instanceof WriteResult.Unknown && failure.error().status() == 400),
           results);
       Map<Integer, Write> refused = new TreeMap<>();
+      Set<String> admittedIds = new HashSet<>();
+      sentIndices.stream()
+          .filter(i -> !isTooLong(results.get(i)))
+          .forEach(i -> admittedIds.add(items.get(i).getDocumentId()));
       Set<String> documentIds = new HashSet<>();
       for (int i : sentIndices) {
-        boolean isFirst = documentIds.add(items.get(i).getDocumentId());
+        String documentId = items.get(i).getDocumentId();
+        boolean isFirst = documentIds.add(documentId);
+        boolean mayExceedShardLimit = !admittedIds.isEmpty() && !admittedIds.contains(documentId);
         if (results.get(i) instanceof WriteResult.Failure failure
-            && failure.error().status() == CONTENT_TOO_LONG
-            && !(isFirst && failure instanceof WriteResult.Rejected)) {
+            && isTooLong(failure)
+            && (mayExceedShardLimit || !isFirst || !(failure instanceof WriteResult.Rejected))) {
           refused.put(i, failure.write());
         }
       }
@@ -171,6 +180,11 @@ final class BulkSender {
       sentIndices = List.copyOf(refused.keySet());
       resendWrites(refused, results);
     }
+  }
+
+  private static boolean isTooLong(WriteResult result) {
+    return result instanceof WriteResult.Failure failure
+        && failure.error().status() == CONTENT_TOO_LONG;
   }
 
   /** Returns the writes whose failure matches {@code filter}, by their index in {@code results}. */
