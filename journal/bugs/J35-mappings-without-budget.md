@@ -42,7 +42,9 @@ of each run, on three nodes with two cores each. The machine's load average was 
 | 20 writes with a new field | 1.7 s, 1.4 s | 0.03 s |
 | One bulk with 100 new fields | 5.1 s, 2.4 s; the bulk had errors after 10 s | 0.15 s; no errors |
 
-So the stall was real, and has [since been fixed](J35-schemas-on-replication-threads.md). The script's limit of 1 s was chosen after these runs.
+So the stall is real, and **open**. The script's limit of 1 s was chosen after these runs. No profile separates the causes from competition for the CPU. By the code, the event loop builds a schema in
+`MappingHistory.recordChange` and, from level 4, in `IndexingReport.measureEntry`. `DocumentValidator` also parses the whole mappings several times for
+each document with a new field. A fix has to build schemas on a worker before the entry is evaluated or applied, and to add a field without a full parse.
 
 `disks/truncated_mapped_segment_stops_node.py` truncates the mapped segment files under searches. In one run the node did not stop: one search got a 500, one a 503,
 and the next 114 were right. An error during a merge was not tried, nor was a rollover's heap.

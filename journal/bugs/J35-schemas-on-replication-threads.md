@@ -3,6 +3,8 @@
 Found by a model's review, and [measured](J35-mappings-without-budget.md#measurements) with `limits/large_mappings_stall_other_index.py`: while an index of 9,600 fields
 changed its mappings, a write to another index took 5 s.
 
+**Open. The part of the fix in the write queue [was undone](#the-undoing).**
+
 ## Cause
 
 The first guess was the validation of new fields. A profile of the three nodes put only 5% of the 8,305 samples of the replication threads there.
@@ -58,3 +60,12 @@ Five such writes then took 2.51 to 2.57 s with the fix, and 2.51 to 2.58 s witho
 
 Each document with a new field still builds the whole schema, so a bulk of them times out in large mappings, as before: `limits/new_fields_of_large_mappings_time_out.py` is expected to fail.
 A fix must add a field without a full parse. By the code, a step of expiry builds a schema on the loop if the definition changes while that step is queued and no other thread has built it.
+
+## The undoing
+
+A model tester then found five bugs that the change of the write queue had caused, all with plain use: [core-270](core-270-bulk-spins.md), [core-271](core-271-proposals-exhaust-heap.md),
+[core-272](core-272-mapping-backlog.md), [core-273](core-273-later-item-decides-type.md) and [core-274](core-274-rounds-at-field-limit.md). One stopped a node, which is worse than the stall.
+`NewFieldSources`, `SchemaLoader` and the pool `MAPPING` are removed, and so are the costs above. `StoredMappings` and the lookup of reachable schemas stay, because the tester found nothing in them.
+
+With only those, the slowest writes took 0.35 s, 1.18 s and 4.53 s in one run, at a load average of 160. So the stall beside a bulk is back, and the first guess was nearer than the profile suggested.
+Another attempt needs one worker task for each index at a time, and must keep the request's position in the queue and hold later writes of its documents.

@@ -124,7 +124,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
       case LOG -> 2;
       case READ -> Math.max(2, processorCount / 4);
       case INDEXING, ANALYSIS -> Math.max(2, processorCount);
-      case PREFETCH, MAPPING -> Math.max(2, processorCount / 2);
+      case PREFETCH -> Math.max(2, processorCount / 2);
       case SEARCH -> processorCount;
       case CACHE -> Math.max(1, processorCount / 4);
       case STORE, BACKGROUND -> Math.max(4, processorCount / 4);

@@ -13,10 +13,8 @@ public enum WorkerPool {
    * #INDEXING}, so a pattern that passes here overflows on no replica, whether compiled or not.
    */
   ANALYSIS,
-  /** Reads, parses and validates the documents of large write requests, and builds schemas. */
+  /** Reads, parses and validates the documents of large write requests. */
   PREFETCH,
-  /** Maps the new fields of writes. In large mappings that takes long, for each shard. */
-  MAPPING,
   /** Executes searches. */
   SEARCH,
   /** Opens and forks document stores. A split holds writes until then, so no copy may delay it. */

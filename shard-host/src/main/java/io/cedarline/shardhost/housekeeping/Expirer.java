@@ -12,14 +12,12 @@ import io.cedarline.shard.task.ReplicaContext;
 import io.cedarline.shard.task.TaskScope;
 import io.cedarline.shardhost.write.HousekeepingEvaluator;
 import io.cedarline.shardhost.write.Leadership;
-import io.cedarline.shardhost.write.SchemaLoader;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * Deletes expired documents. A scanner only nominates candidates; each is checked again in the
@@ -40,7 +38,6 @@ public final class Expirer implements Job {
   private final MajorityClock clock;
   private final MappingRegistry registry;
   private final ExpiryScanner scanner;
-  private final SchemaLoader schemaLoader;
   private Iterator<Expire> candidates = Collections.emptyIterator();
   private int keptCount;
   private long lastScanNanos;
@@ -57,7 +54,6 @@ public final class Expirer implements Job {
     this.context = leadership.context();
     this.clock = clock;
     this.scanner = scanner;
-    this.schemaLoader = new SchemaLoader(leadership.scope());
   }
 
   /** Starts one job for each scanner, until the end of {@code leadership}. */
@@ -76,10 +72,6 @@ public final class Expirer implements Job {
       return Job.skipStep();
     }
     if (candidates.hasNext()) {
-      List<IndexDefinition> definitions = listCheckedDefinitions();
-      if (!schemaLoader.hasLoaded(definitions)) {
-        return schemaLoader.loadSchemas(definitions).thenApply(_ -> Duration.ZERO);
-      }
       return leadership
           .queue()
           .submitBackground(this::evaluateCandidates)
@@ -124,13 +116,6 @@ public final class Expirer implements Job {
 
   private Optional<List<IndexDefinition>> findClusterDefinitions() {
     return registry.findCurrentDefinitions(context.getShardId().indexUuid());
-  }
-
-  private List<IndexDefinition> listCheckedDefinitions() {
-    return Stream.concat(
-            leadership.log().getPendingState().generations().getEnforcedDefinitions().stream(),
-            findClusterDefinitions().stream().flatMap(List::stream))
-        .toList();
   }
 
   private List<LogRecord> evaluateCandidates() {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientEntryBuilder {
   /** An entry takes no further document beyond these sizes, to keep each loop turn short. */
-  static final int TARGET_BYTE_COUNT = 512 << 10;
+  private static final int TARGET_BYTE_COUNT = 512 << 10;
 
   private static final int TARGET_MUTATION_COUNT = 256;
 
@@ -64,7 +65,6 @@ final class ClientEntryBuilder {
   private final ReplicaCounts replicaCounts;
   private final long nowMillis;
   private final DocumentValidator validator;
-  private final NewFieldSources newFieldSources;
   private final AnalysisChecks analysisChecks;
   private final WriteOutcome.@Nullable Refused newFieldRefusal;
   private final List<LogRecord> records = new ArrayList<>();
@@ -85,9 +85,6 @@ final class ClientEntryBuilder {
   /** The sources that the mutations of that document return so far. */
   private long currentSourceBytes;
 
-  /** Why a source of that document with new fields has failed, or null. */
-  private @Nullable CedarlineException currentRejection;
-
   /**
    * Answers a document that needs a new field with {@code newFieldRefusal}, unless that is null.
    * The earlier entries of the request have left {@code sourceBudget}.
@@ -97,7 +94,6 @@ final class ClientEntryBuilder {
       PrefetchResult prefetched,
       long nowMillis,
       WriteOutcome.@Nullable Refused newFieldRefusal,
-      NewFieldSources.Rejections rejections,
       SourceBudget sourceBudget,
       AnalysisChecks analysisChecks) {
     this.analysisChecks = analysisChecks;
@@ -108,7 +104,6 @@ final class ClientEntryBuilder {
     this.replicaCounts = log.getReplicaCounts();
     this.nowMillis = nowMillis;
     this.validator = new DocumentValidator(state.generations().getEnforcedDefinitions());
-    this.newFieldSources = new NewFieldSources(validator.getDefinitions(), rejections);
     this.newFieldRefusal = newFieldRefusal;
     this.nextSequence = state.nextSequence();
   }
@@ -137,20 +132,23 @@ final class ClientEntryBuilder {
     return records;
   }
 
-  /** Unless the result is empty, the records are not valid. */
-  NewFieldSources getNewFieldSources() {
-    return newFieldSources;
+  /** Returns a definition that must be logged first; the records are then not valid. */
+  Optional<IndexDefinition> findExtendedDefinition() {
+    return validator.findExtendedDefinition();
+  }
+
+  UnaryOperator<List<IndexDefinition>> createExtender() {
+    return validator.createExtender();
   }
 
   /**
    * Evaluates all {@code mutations} of one document, in order. Call it once per document. The
-   * result can be incomplete only if there are {@link #getNewFieldSources}.
+   * result can be incomplete only if {@link #findExtendedDefinition} finds one.
    */
   List<WriteOutcome> addDocument(TableKey documentKey, List<ClientMutation> mutations) {
     currentValue = log.readValue(documentKey, prefetched);
     isCurrentValueTrusted = false;
     currentSourceBytes = 0;
-    currentRejection = null;
     int firstRecordIndex = records.size();
     long firstSequence = nextSequence;
     byteCount += getCurrentSourceLength();
@@ -159,7 +157,7 @@ final class ClientEntryBuilder {
     List<WriteOutcome> outcomes = new ArrayList<>(mutations.size());
     WriteOutcome.Refused refusal = null;
     for (ClientMutation mutation : mutations) {
-      if (isFull() && !newFieldSources.isEmpty()) {
+      if (isFull() && findExtendedDefinition().isPresent()) {
         // The entry is discarded in any case. The fields so far are logged, and the loop is free.
         break;
       }
@@ -357,12 +355,10 @@ final class ClientEntryBuilder {
                         current != null && mutation.operation() instanceof Operation.Update
                             ? describeStored(documentKey, current)
                             : null));
-        if (!validator.fitsWithoutNewFields(put.parsed(), analysisCheck)) {
-          throwIfRejected(put);
-          if (newFieldRefusal != null) {
-            return newFieldRefusal;
-          }
-          deferNewFields(documentKey, put);
+        if (newFieldRefusal == null) {
+          validator.validate(put.parsed(), analysisCheck);
+        } else if (!validator.fitsWithoutNewFields(put.parsed(), analysisCheck)) {
+          return newFieldRefusal;
         }
       }
     } catch (CedarlineException e) {
@@ -383,34 +379,16 @@ final class ClientEntryBuilder {
     };
   }
 
-  private void throwIfRejected(OperationEvaluator.Put put) {
-    NewFieldSources.Rejection rejection = newFieldSources.findRejection(put);
-    if (rejection != null) {
-      byteCount += rejection.workBytes();
-      currentRejection = rejection.error();
-      throw rejection.error();
-    }
-  }
-
-  /**
-   * Invalidates the entry, and continues as if {@code put} fits, or fails like an earlier source of
-   * its document. A run of either kind then needs no round for each source.
-   */
-  private void deferNewFields(TableKey documentKey, OperationEvaluator.Put put) {
-    newFieldSources.addSource(documentKey, put, currentRejection == null);
-    if (currentRejection != null) {
-      throw currentRejection;
-    }
-  }
-
   private AnalysisChecks.Input describeStored(TableKey documentKey, Document stored) {
-    IndexDefinition definition =
+    IndexSchema schema =
         state
             .generations()
             .history()
-            .selectDefinition(
-                documentKey.key().hash(), stored.sequence(), validator.getDefinitions().getFirst());
-    return new AnalysisChecks.Input(stored.source(), definition, null);
+            .selectSchema(
+                documentKey.key().hash(),
+                stored.sequence(),
+                IndexSchema.of(validator.getDefinitions().getFirst()));
+    return new AnalysisChecks.Input(stored.source(), schema.getDefinition(), null);
   }
 
   /** {@link #addDocument} has already counted the bytes of the copied source. */

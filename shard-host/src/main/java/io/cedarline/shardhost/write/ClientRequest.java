@@ -33,7 +33,6 @@ public final class ClientRequest {
   private SourceBudget sourceBudget;
   private int evaluatedDocumentCount;
   private WriteOutcome.@Nullable Refused newFieldRefusal;
-  private NewFieldSources.Rejections rejections = NewFieldSources.Rejections.NONE;
 
   public ClientRequest(ShardId shardId, List<ClientMutation> mutations, long sourceAllowance) {
     sourceBudget = new SourceBudget(0, sourceAllowance);
@@ -69,13 +68,7 @@ public final class ClientRequest {
   ClientEntryBuilder evaluateNextEntry(LeaderLog log, Prefetcher.ReadyChunk chunk, long nowMillis) {
     ClientEntryBuilder builder =
         new ClientEntryBuilder(
-            log,
-            chunk.result(),
-            nowMillis,
-            newFieldRefusal,
-            rejections,
-            sourceBudget,
-            analysisChecks);
+            log, chunk.result(), nowMillis, newFieldRefusal, sourceBudget, analysisChecks);
     evaluatedDocumentCount = loggedDocumentCount;
     while (evaluatedDocumentCount < chunk.endIndex() && !builder.isFull()) {
       DocumentItems items = documents.get(evaluatedDocumentCount++);
@@ -92,7 +85,6 @@ public final class ClientRequest {
     sourceBudget = entry.getSourceBudget();
     loggedDocumentCount = evaluatedDocumentCount;
     analysisChecks.discardResults();
-    rejections = NewFieldSources.Rejections.NONE;
     isEntryOvertaken = false;
     if (isFullyLogged()) {
       answerAfter(applied);
@@ -158,10 +150,6 @@ public final class ClientRequest {
 
   boolean isPartlyLogged() {
     return loggedDocumentCount > 0;
-  }
-
-  void setRejections(NewFieldSources.Rejections rejections) {
-    this.rejections = rejections;
   }
 
   void refuseNewFields(WriteOutcome.Refused refusal) {

@@ -38,15 +38,10 @@ public final class DocumentValidator {
     return schemas.getFirst();
   }
 
-  /** Returns false at the first new field of {@code document}, or throws. Builds no schema. */
+  /** Returns whether {@code document} fits every definition without a new field, or throws. */
   boolean fitsWithoutNewFields(ObjectNode document, Consumer<IndexSchema> analysisCheck) {
     return schemas.stream()
-        .allMatch(
-            schema ->
-                DocumentErrors.callConfined(
-                    () ->
-                        schema.fitsWithoutNewFields(
-                            document, this::addCost, () -> analysisCheck.accept(schema))));
+        .allMatch(schema -> validateAgainst(schema, document, analysisCheck).isEmpty());
   }
 
   /**
@@ -58,8 +53,7 @@ public final class DocumentValidator {
   }
 
   /**
-   * Adds the new fields of {@code document}. If it does not fit, throws and adds none. It builds
-   * schemas, so an event loop must not call it.
+   * Adds the new fields of {@code document}. If it does not fit, throws and adds none.
    *
    * @param analysisCheck receives each schema for which the document needs {@link
    *     MappedSource#validateIndexing}

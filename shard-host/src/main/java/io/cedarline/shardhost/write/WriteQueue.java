@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +69,6 @@ public final class WriteQueue {
   private final MappingRegistry mappingRegistry;
   private final ShardBudget analysisBudget;
   private final Prefetcher prefetcher;
-  private final SchemaLoader schemaLoader;
   private final SequencedSet<Item> items = new LinkedHashSet<>();
   private final DocumentOrder documentOrder = new DocumentOrder();
 
@@ -105,7 +105,6 @@ public final class WriteQueue {
     this.mappingRegistry = mappingRegistry;
     this.analysisBudget = analysisBudget;
     this.prefetcher = new Prefetcher(context, scope, log, this::scheduleDrain);
-    this.schemaLoader = new SchemaLoader(scope);
   }
 
   /** Queues {@code request}, or throws a 429 if another client request has waited too long. */
@@ -197,11 +196,6 @@ public final class WriteQueue {
           return;
         }
         items.addFirst(independentEdits.getFirst());
-      }
-      List<IndexDefinition> enforced = log.getPendingState().generations().getEnforcedDefinitions();
-      if (items.getFirst() instanceof ClientItem && !schemaLoader.hasLoaded(enforced)) {
-        schemaLoader.loadSchemas(enforced).thenRun(scope.guard(this::drain));
-        return;
       }
       recordCount +=
           switch (items.getFirst()) {
@@ -296,9 +290,10 @@ public final class WriteQueue {
             () ->
                 request.evaluateNextEntry(
                     log, prefetcher.getNextChunk(request), context.getEpochMillis()));
-    if (!builder.getNewFieldSources().isEmpty()) {
+    Optional<IndexDefinition> extended = builder.findExtendedDefinition();
+    if (extended.isPresent()) {
       removeRequest(item);
-      awaitFields(item, builder);
+      awaitFields(item, extended.get(), builder);
     } else if (request.getAnalysisChecks().hasPending()) {
       startAnalysis(item);
     } else {
@@ -383,7 +378,7 @@ public final class WriteQueue {
     scope.execute(this::drain);
   }
 
-  private void awaitFields(ClientItem item, ClientEntryBuilder builder) {
+  private void awaitFields(ClientItem item, IndexDefinition extended, ClientEntryBuilder builder) {
     if (proposedByteCount >= MAX_PROPOSED_BYTES || !proposals.admits(item.request)) {
       awaitingFields.add(item);
       return;
@@ -400,22 +395,18 @@ public final class WriteQueue {
                 requeueAwaitingFields();
               }
             });
-    NewFieldSources sources = builder.getNewFieldSources();
-    scope
-        .supplyAsync(
-            WorkerPool.MAPPING, () -> sources.mapFields(ClientEntryBuilder.TARGET_BYTE_COUNT))
-        .thenCompose(
-            result -> {
-              item.request.setRejections(result.rejections());
-              return proposeFields(result.validator());
-            })
+    extendDefinition(extended, builder.createExtender())
         .whenComplete(
             (_, failure) -> {
               proposedByteCount -= byteCount;
               if (proposingFields.remove(item)) {
                 awaitingFields.addFirst(item);
               }
-              if (failure != null) {
+              // After a rollover's end, the requests propose their fields for the new generation.
+              boolean isEnforced =
+                  log.getPendingState().generations().getEnforcedDefinitions().stream()
+                      .anyMatch(enforced -> enforced.generation() == extended.generation());
+              if (failure != null && isEnforced) {
                 WriteOutcome.Refused refusal =
                     new WriteOutcome.Refused(
                         ErrorType.NO_QUORUM,
@@ -424,25 +415,6 @@ public final class WriteQueue {
                 awaitingFields.forEach(waiting -> waiting.request.refuseNewFields(refusal));
               }
               requeueAwaitingFields();
-            });
-  }
-
-  private CompletableFuture<Void> proposeFields(DocumentValidator validator) {
-    IndexDefinition extended = validator.findExtendedDefinition().orElse(null);
-    if (extended == null) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return extendDefinition(extended, validator.createExtender())
-        .thenAccept(_ -> {})
-        .exceptionallyCompose(
-            failure -> {
-              // After a rollover's end, the requests propose their fields for the new generation.
-              boolean isEnforced =
-                  log.getPendingState().generations().getEnforcedDefinitions().stream()
-                      .anyMatch(enforced -> enforced.generation() == extended.generation());
-              return isEnforced
-                  ? CompletableFuture.failedFuture(failure)
-                  : CompletableFuture.completedFuture(null);
             });
   }
 
