@@ -1,6 +1,6 @@
 # operations-145: one missing name makes a by-query retry ignore a restored index
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+Fixed. A model tester found it on real processes. The list describes the code before the fix.
 
 - **Severity:** low to medium. The retry reports changes that the restored index lacks. No fault is needed.
 - **Promise:** W23; docs/by-query.md#after-a-restore (a task that followed the backup "starts a new task in the indices from that backup").
@@ -11,3 +11,11 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - **Release 0.4.0:** has it (`--previous`).
 - Script: `tasks/retry_with_missing_name_omits_restored_index.py`
 - `VIOLATION: the retry got 200, but the restored index keeps 10 of its 10 matches`
+
+## Fix
+
+A retry resolves its expression with `ignore_unavailable`, where it caught the 404. It now behaves as a retry with that parameter always has.
+A new task still starts only in a restore of an index that a task of the key lists.
+
+- Test: `ByQueryRestoreTest.missingNameDoesNotHideARestoredIndexFromTheRetry`, which fails without the fix, as the script does.
+- Cost: the missing name also hid the documented refusals. Such a retry now gets a 409 while another of its indices is being restored or if `max_docs` is shared, and a 422 if another name has a new index.

@@ -19,7 +19,6 @@ from operations_support import (
 
 from cluster import CONTROL, run_reproduction
 
-RUNS_IN_CI = True
 EXECUTABLE = os.environ["CEDARLINE_0_4_0"] if "--previous" in sys.argv else CURRENT_EXECUTABLE
 QUERY = {"term": {"seller": 42}}
 

@@ -83,7 +83,7 @@ public final class ByQueryService {
   /**
    * Completes with the new task, or with the task of an earlier request with the same key.
    *
-   * @param resolver selects the indices of the request's expression
+   * @param resolver selects the indices of the request's expression, unless it is a retry
    */
   public CompletableFuture<Task> startTask(
       ByQueryRequest request,
@@ -104,21 +104,15 @@ public final class ByQueryService {
               return earlier.tasks().isEmpty()
                   ? startNewTask(request, resolver.apply(state), earlier, requester, deadline)
                   : answerRetry(
-                      request, resolveLeniently(resolver, state), earlier, requester, deadline);
+                      request, resolveLeniently(request, state), earlier, requester, deadline);
             });
   }
 
-  /** A retry gets its task also after the index's deletion. */
-  private static List<IndexMetadata> resolveLeniently(
-      Function<ClusterState, List<IndexMetadata>> resolver, ClusterState state) {
-    try {
-      return resolver.apply(state);
-    } catch (CedarlineException e) {
-      if (e.getType().equals(IndexMetadata.RESTORING)) {
-        throw e;
-      }
-      return List.of();
-    }
+  /** A retry gets its task also after an index's deletion, so a missing name is skipped. */
+  private static List<IndexMetadata> resolveLeniently(ByQueryRequest request, ClusterState state) {
+    List<IndexMetadata> indices = IndexNames.resolveAll(state, request.expression(), true);
+    indices.forEach(IndexMetadata::requireOpen);
+    return indices;
   }
 
   private CompletableFuture<Task> answerRetry(

@@ -531,6 +531,24 @@ class ByQueryRestoreTest {
     assertKeyIsRefused(409);
   }
 
+  @Test
+  void missingNameDoesNotHideARestoredIndexFromTheRetry() {
+    String other = createOtherIndex();
+    fixture.expression = INDEX + "," + other;
+    fixture.maxDocumentCount = Long.MAX_VALUE;
+    Backup backup = new Backup(INDEX, () -> {});
+    String firstId = fixture.startTask(QUERY);
+    fixture.finishTask(firstId);
+    deleteIndex(other);
+    replaceIndices(backup);
+
+    String secondId = fixture.startTask(QUERY);
+
+    assertThat(secondId).isNotEqualTo(firstId);
+    assertThat(fixture.finishTask(secondId).changedCount()).isEqualTo(DOCUMENT_COUNT);
+    assertThat(fixture.startTask(QUERY)).isEqualTo(secondId);
+  }
+
   private void moveAlias(String indexName) {
     fixture.expression = "live";
     List<AliasAction> actions =
