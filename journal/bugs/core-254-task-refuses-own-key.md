@@ -1,6 +1,6 @@
 # core-254: a keyed by-query task refuses its own key, and ends half done
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+Fixed. A model tester found it on real processes. The list describes the code before the fix.
 
 - Severity: low; a refused request that leaves a partial change, with no fault. Following the error's advice applies the change twice in the first index.
 - Promise: W22 (a task covers every acknowledged write) and W23 (a 422 only for a key that another request has used).
@@ -14,3 +14,10 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - Release 0.4.0: has it.
 - Script: `tasks/keyed_task_refuses_own_key_in_former_alias.py`
 - `VIOLATION: two tasks with new keys failed with ['idempotency_key_ambiguous_exception', 'idempotency_key_ambiguous_exception'], and left the prices {'catalog-1': 120, 'listings': 100}`
+
+## Fix
+
+`MutationFactory` lists no former locations for a task's item. The item is bound to one index UUID, so only that index can hold an earlier attempt.
+
+- Test: the script, which runs in CI and fails without the fix.
+- Cost: a task no longer gets a 422 if another request used its key in a former write index of the name. The check in the task's own index remains.

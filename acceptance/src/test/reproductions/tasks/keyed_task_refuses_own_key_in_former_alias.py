@@ -11,6 +11,7 @@ import os
 
 from cluster import CONTROL, Cluster, run_reproduction, send_checked, send_request
 
+RUNS_IN_CI = True
 INDEX_NAMES = ["catalog-1", "listings"]
 
 

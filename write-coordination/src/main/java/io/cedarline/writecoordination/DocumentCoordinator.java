@@ -64,9 +64,10 @@ public interface DocumentCoordinator {
 
   /**
    * Writes a batch of a by-query task, with one result per item, in order. Fingerprints omit the
-   * preconditions, which the task chose and the client did not.
+   * preconditions, which the task chose and the client did not. No key is looked up in a former
+   * write index.
    *
-   * @param items writes to distinct documents
+   * @param items writes to distinct documents, each with an {@code indexUuid}
    * @param generatedKey the key of the items without one, which another node can use again
    */
   CompletableFuture<List<WriteResult>> writeTaskBatch(

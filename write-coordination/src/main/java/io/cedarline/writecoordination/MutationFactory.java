@@ -70,6 +70,9 @@ final class MutationFactory {
 
   private final @Nullable String requestKeyText;
 
+  /** A task writes to one index UUID, so an outcome in any other index is no earlier attempt. */
+  private boolean isForTask;
+
   private @Nullable IdempotencyKey requestKey;
   private List<WriteItem> digestedItems = List.of();
   private long bulkDigest;
@@ -87,6 +90,7 @@ final class MutationFactory {
   /** See {@link DocumentCoordinator#writeTaskBatch}. */
   static MutationFactory createForTask(List<WriteItem> items, IdempotencyKey generatedKey) {
     MutationFactory factory = new MutationFactory(false, null, () -> generatedKey);
+    factory.isForTask = true;
     items.forEach(
         item ->
             factory.fingerprints.put(
@@ -304,6 +308,9 @@ final class MutationFactory {
      * and is omitted unless {@code includesOwn}.
      */
     List<OutcomeLocation> listLocations(WriteTarget target, boolean includesOwn) {
+      if (isForTask) {
+        return List.of();
+      }
       List<OutcomeLocation> locations = new ArrayList<>();
       if (target.refusal() == null) {
         addLegacyLocations(
