@@ -1,6 +1,6 @@
 # core-255: a get with `stored_fields` omits a field that its node has not learned of
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+Fixed. A model tester found it on real processes. The list describes the code before the fix.
 
 - Severity: wrong answer, low; it needs a short partition, and lasts until the node's state has caught up.
 - Promise: S1 (gets are linearizable on every node). docs/fences.md#limits lets only `local=true` omit a dynamic field.
@@ -13,3 +13,13 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - Release 0.4.0: has it (22 gets).
 - Script: `metadata/stale_node_omits_stored_field.py`
 - `VIOLATION: 60 of 651 gets answered 200 without the stored field`
+
+## Fix
+
+After the read, a node without a metadata lease reads the latest state if the request has `stored_fields`, a dynamic template sets `store`, and a document
+has a field that the node's mappings lack. The templates themselves are fenced. No sent form changes.
+
+- Test: the script. It depends on a race, so it is not in CI: without the fix, it failed in one of two runs (5 of 546 gets). No Java test covers the fix.
+- Cost: such a get or `_mget` waits up to 3 s for the metadata leader, and gets a 503 as a whole without it. While a node has no lease, it parses these documents twice.
+- Rejected: confirming every get with `stored_fields`, as `GET _mapping` does. Gets must continue without a metadata majority (R8).
+- Rejected: a definition version in the shard's response, which needs a new form and would leave levels 1 to 3 unfixed.

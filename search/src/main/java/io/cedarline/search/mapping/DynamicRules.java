@@ -44,6 +44,13 @@ final class DynamicRules {
     }
   }
 
+  /** Returns whether a template sets {@code store}, on its field or on a multi-field. */
+  boolean mayStoreFields() {
+    return templates.stream()
+        .flatMap(template -> template.mapping().findValues("store").stream())
+        .anyMatch(value -> !value.asText().equals("false"));
+  }
+
   /** Returns, for each template that does not depend on the field, the mapping that it yields. */
   List<ObjectNode> getConstantMappings() {
     return templates.stream()

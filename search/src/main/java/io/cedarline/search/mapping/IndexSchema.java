@@ -277,6 +277,11 @@ public final class IndexSchema {
     return mappings.dynamicRules();
   }
 
+  /** Returns whether dynamic mapping can add a field with {@code store}. */
+  public boolean mayAddStoredFields() {
+    return getDynamicRules().mayStoreFields();
+  }
+
   public NestedPaths getNestedPaths() {
     return mappings.nestedPaths();
   }

@@ -5,6 +5,7 @@ import static io.cedarline.http.Method.POST;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.Limits;
@@ -55,6 +56,10 @@ public final class GetRoutes {
   private record Projection(@Nullable SourceFilter source, FieldSelection fields) {
     SourceFilter getSourceFilter() {
       return source == null ? fields.impliedSource() : source;
+    }
+
+    boolean selectsFields() {
+      return !fields.items().isEmpty();
     }
   }
 
@@ -114,16 +119,9 @@ public final class GetRoutes {
     DocumentJson.writeResult(json, result, projection.getSourceFilter());
     Document document = result.document();
     if (document != null && !projection.fields().isEmpty()) {
-      IndexMetadata resolved = Objects.requireNonNull(result.index());
-      // The document may follow a later mapping, and the index may have been deleted since the
-      // read.
-      IndexMetadata index = metadata.getState().findIndex(resolved.uuid()).orElse(resolved);
       try (MemoryAccount memory = pool.openThreadAccount("reading [stored_fields]")) {
         memory.reserve(JsonMemory.estimateTreeBytes(document.source()));
-        new FieldReader(
-                projection.fields(),
-                IndexSchema.of(index.definition()).requireUsable(),
-                NestedPaths.ROOT)
+        new FieldReader(projection.fields(), getSchema(result).requireUsable(), NestedPaths.ROOT)
             .writeFields(
                 json,
                 result.documentId(),
@@ -131,6 +129,46 @@ public final class GetRoutes {
       }
     }
     json.writeEndObject();
+  }
+
+  /**
+   * The document may follow a later mapping, and the index may have been deleted since the read.
+   */
+  private IndexSchema getSchema(GetResult result) {
+    IndexMetadata resolved = Objects.requireNonNull(result.index());
+    return IndexSchema.of(
+        metadata.getState().findIndex(resolved.uuid()).orElse(resolved).definition());
+  }
+
+  /**
+   * Completes once this node knows each stored field of {@code results}. A dynamic field raises no
+   * fence, so a node without a metadata lease may lack it.
+   */
+  private CompletableFuture<List<GetResult>> confirmStoredFields(List<GetResult> results) {
+    return metadata.isStateCurrent() || results.stream().noneMatch(this::mayHaveUnknownStoredField)
+        ? CompletableFuture.completedFuture(results)
+        : metadata.readLatestState(MetadataClient.RESOLVE_TIMEOUT).thenApply(_ -> results);
+  }
+
+  private boolean mayHaveUnknownStoredField(GetResult result) {
+    Document document = result.document();
+    if (document == null) {
+      return false;
+    }
+    IndexSchema schema = getSchema(result);
+    if (!schema.mayAddStoredFields()) {
+      return false;
+    }
+    try (MemoryAccount memory = pool.openThreadAccount("reading [stored_fields]")) {
+      memory.reserve(JsonMemory.estimateTreeBytes(document.source()));
+      ObjectNode source = Json.parseObject(document.source(), ErrorType.INTERNAL, "stored source");
+      try {
+        return !schema.fitsWithoutNewFields(source, _ -> {}, () -> {});
+      } catch (CedarlineException _) {
+        // Validation ended at a value that does not fit, before it had seen every field.
+        return true;
+      }
+    }
   }
 
   private CompletableFuture<RestResponse> getDocument(RestRequest request) {
@@ -169,6 +207,7 @@ public final class GetRoutes {
     return readAll(
         request,
         List.of(item),
+        parseProjection(request).selectsFields(),
         (results, memory) -> {
           CedarlineException failure = results.getFirst().failure();
           if (failure != null) {
@@ -192,6 +231,7 @@ public final class GetRoutes {
   private CompletableFuture<RestResponse> readAll(
       RestRequest request,
       List<GetItem> items,
+      boolean selectsFields,
       BiFunction<List<GetResult>, ReadReservation, RestResponse> renderer) {
     request.getParameters().getBoolean("realtime", true);
     Duration timeout = DocumentParameters.parseTimeout(request.getParameters());
@@ -201,6 +241,9 @@ public final class GetRoutes {
             ? refreshIndices(items, timeout)
                 .thenCompose(_ -> documents.getDocuments(items, timeout, memory))
             : documents.getDocuments(items, timeout, memory);
+    if (selectsFields) {
+      results = results.thenComposeAsync(this::confirmStoredFields, request.getExecutor());
+    }
     return results.thenComposeAsync(
         found -> sourceRenderer.renderRead(request, timeout, () -> renderer.apply(found, memory)),
         request.getExecutor());
@@ -222,6 +265,7 @@ public final class GetRoutes {
     return readAll(
         request,
         items.stream().map(FilteredItem::item).toList(),
+        items.stream().anyMatch(item -> item.projection().selectsFields()),
         (results, memory) ->
             memory.generateJson(
                 200,
