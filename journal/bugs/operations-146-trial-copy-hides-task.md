@@ -1,6 +1,6 @@
 # operations-146: a retry in a trial copy hides a lost by-query task from the later restore
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+Open. A model tester found it on real processes. No fix was built, and the script is expected to fail.
 
 - **Severity:** low. It is related to operations-143, but no further retry corrects it.
 - **Promise:** W23; docs/by-query.md#after-a-restore. CHANGELOG.md: "a copy does not hide that a restored index lacks its changes".
@@ -11,3 +11,5 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - **Release 0.4.0:** not run.
 - Script: `tasks/retry_in_trial_copy_hides_lost_task.py`
 - `VIOLATION: two retries got 200, but the restored index keeps 10 of its 10 matches`
+- **Considered on paper, not built:** not counting a task in a renamed copy for the original index. A task's key records UUIDs, but not which index each replaces, and `RequestKey.renamed` marks only imported tasks.
+  `RestoreSource.formerName` shows a rename, but not whether the copy is a trial or the permanent replacement. It was not shown that the change starts no second task in an index that the first request never covered, where it would delete later documents.
