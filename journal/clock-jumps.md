@@ -28,6 +28,7 @@ wall clock never stepped was wrong once clocks were [compared every minute](bugs
 follows the majority first, and would never see a jump.
 
 Expiry is also limited to the [time that a majority has reached](bugs/core-240-disputed-minority-expires-documents.md), at every level.
+That change let search nodes [spread jumps](bugs/core-264-search-node-spreads-jump.md), and let a followed time [hide a step](bugs/core-260-followed-half-hides-step.md).
 
 What remains: a majority that was stopped during the step, and reaches no witness at its start, trusts its clocks. It has the same inputs as a
 cluster that was off for two days.

@@ -175,7 +175,12 @@ public final class ClusterNode {
     replication.setMembershipCheck(membershipCheck);
     clusterClock = new ClusterClock(runtime, transport, this::listNodesLiveFirst);
     confirmedClock =
-        new ConfirmedClock(clusterClock, ports.disk(), config.dataDirectory(), shortJobs);
+        new ConfirmedClock(
+            clusterClock,
+            ports.disk(),
+            config.dataDirectory(),
+            shortJobs,
+            () -> !localState.get().indices().isEmpty());
     clockJumps =
         new ClockJumpExchange(
             transport,

@@ -3,6 +3,7 @@ package io.cedarline.cluster.guarantees;
 import static io.cedarline.cluster.guarantees.GuaranteeFixture.INDEX;
 import static io.cedarline.cluster.simulation.SimulatedCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.cedarline.cluster.simulation.SimulatedCluster;
 import io.cedarline.cluster.simulation.SimulatedNode;
@@ -146,6 +147,100 @@ class ClockQuorumTest {
     cluster.runFor(Duration.ofSeconds(25));
 
     assertThat(listProblems()).noneMatch(problem -> problem.contains("expiry"));
+  }
+
+  @Test
+  void storedJumpOfASearchNodeDoesNotUndoAConfirmation() {
+    startCluster(1);
+    SimulatedNode searchNode = addSearchNode();
+    restartNodes(List.of(searchNode, cluster.getNode(0)), STEP);
+    cluster.runFor(Duration.ofSeconds(25));
+    assertThat(listProblems()).anyMatch(problem -> problem.contains("confirm_clock"));
+    searchNode.kill();
+    cluster.await(cluster.getProcess(0).getClockJumps().confirmClocks());
+    restartNodes(List.of(searchNode, cluster.getNode(0)), STEP);
+    cluster.runFor(Duration.ofSeconds(25));
+
+    assertThat(listProblems()).noneMatch(problem -> problem.contains("expiry"));
+  }
+
+  @Test
+  void correctionOfASlowSearchNodeCausesNoJump() {
+    startCluster(3);
+    List<SimulatedNode> dataNodes = List.copyOf(cluster.getNodes());
+    SimulatedNode searchNode = addSearchNode();
+    dataNodes.forEach(SimulatedNode::kill);
+    restartNodes(List.of(searchNode), STEP.negated());
+    cluster.runFor(Duration.ofSeconds(5));
+    searchNode.getRuntime().shiftWallClock(STEP);
+    cluster.runFor(Duration.ofSeconds(5));
+    dataNodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(25));
+
+    assertThat(listProblems()).noneMatch(problem -> problem.contains("expiry"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void clockOfASearchNodeHasNoVote(int nodeCount) {
+    startCluster(nodeCount);
+    SimulatedNode searchNode = addSearchNode();
+    List<SimulatedNode> fastNodes = cluster.getNodes().subList(nodeCount / 2, nodeCount + 1);
+    fastNodes.forEach(node -> node.getRuntime().shiftWallClock(STEP));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(searchNode.getProcess().getClusterClock().getEpochMillis())
+        .isCloseTo(cluster.getNode(0).getRuntime().getClock().getEpochMillis(), within(10_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stepOfANodeThatFollowsAFastHalfIsAJump(boolean startsFourthNode) {
+    startCluster(4);
+    saveDocuments(Duration.ofDays(1));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    restartNodes(cluster.getNodes().subList(0, 2), STEP);
+    cluster.getNode(2).start();
+    cluster.runFor(Duration.ofSeconds(20));
+    if (startsFourthNode) {
+      cluster.getNode(3).start();
+      cluster.runFor(Duration.ofSeconds(20));
+    }
+    cluster.getNode(2).getRuntime().shiftWallClock(STEP);
+
+    assertThat(countDocumentsLater()).isEqualTo(DOCUMENT_COUNT);
+    assertThat(listProblems()).anyMatch(problem -> problem.contains("confirm_clock"));
+  }
+
+  @Test
+  void slowNodeThatFollowsACorrectHalfCausesNoJump() {
+    startCluster(4);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    restartNodes(cluster.getNodes().subList(0, 2), Duration.ZERO);
+    restartNodes(List.of(cluster.getNode(2)), STEP.negated());
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.getNode(3).start();
+    cluster.runFor(Duration.ofSeconds(25));
+
+    assertThat(listProblems()).noneMatch(problem -> problem.contains("expiry"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PT0S", "P2D"})
+  void growthOfASoleNodeIsAJumpOnlyIfTheNewClocksAreFast(Duration clockOffset) {
+    startCluster(1);
+    saveDocuments(Duration.ofDays(1));
+    cluster.runFor(Duration.ofSeconds(1));
+    restartNodes(
+        IntStream.range(0, 2)
+            .mapToObj(_ -> cluster.addNode(null, List.of(NodeRole.CLUSTER_MANAGER, NodeRole.DATA)))
+            .toList(),
+        clockOffset);
+    cluster.runFor(Duration.ofSeconds(90));
+
+    assertThat(countDocumentsLater()).isEqualTo(DOCUMENT_COUNT);
+    assertThat(listProblems().stream().anyMatch(problem -> problem.contains("delays expiry")))
+        .isEqualTo(clockOffset.isPositive());
   }
 
   /** Adds three nodes without replicas to a cluster of three, and stops them. */

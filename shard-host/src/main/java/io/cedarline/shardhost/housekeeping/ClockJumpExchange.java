@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  * Makes the nodes' {@link ConfirmedClock}s agree, once all support feature level 4. A node that
  * starts adopts a jump that it has missed. A node accepts a jump if most of its peers have that
  * time without one, as after the suspension of its machine or a confirmation that it has missed.
- * Search nodes report jumps, but have no vote. Thread-safe.
+ * Search nodes have no vote, and report only a jump from a time that this process saw agreed.
+ * Thread-safe.
  */
 public final class ClockJumpExchange {
   /**
@@ -110,9 +111,9 @@ public final class ClockJumpExchange {
     ConfirmedClock.Reading reading = confirmedClock.readClock();
     return new Report(
         reading.confirmedOrigin() + clock.getMonotonicMillis(),
-        reading.hasJump(),
+        reading.hasJump() && (clock.hasVote() || confirmedClock.wasAgreed(reading)),
         isInformedAt(advanceCount) && reading.confirmedOrigin() <= maxOrigin,
-        clock.isAgreed(reading.confirmedOrigin()));
+        confirmedClock.isAgreed(reading));
   }
 
   /**
@@ -178,7 +179,7 @@ public final class ClockJumpExchange {
                 if (inheritAgreedOrigin(votes)
                     || answers.size() == targets.size()
                     || (hasRunFor(STARTUP_WAIT)
-                        && ClusterClock.isMajority(votes.size() + 1L, peers.size()))) {
+                        && ClusterClock.isMajority(votes.size() + 1L, peers.size() + 1))) {
                   informedAdvanceCount = advanceCount;
                 }
               }

@@ -175,11 +175,15 @@ public final class ClusterClock implements Clock {
     return Math.floorDiv(getNanoTime(), 1_000_000);
   }
 
-  private long readWallOrigin() {
-    return runtime.getClock().getEpochMillis() - getMonotonicMillis();
+  long getWallMillis() {
+    return runtime.getClock().getEpochMillis();
   }
 
-  private static boolean isWithinTolerance(long firstOrigin, long secondOrigin) {
+  private long readWallOrigin() {
+    return getWallMillis() - getMonotonicMillis();
+  }
+
+  static boolean isWithinTolerance(long firstOrigin, long secondOrigin) {
     return Math.abs(firstOrigin - secondOrigin) <= TOLERANCE_MILLIS;
   }
 
@@ -256,6 +260,11 @@ public final class ClusterClock implements Clock {
     return listNodes().stream().filter(node -> !node.equals(transport.getLocalNode())).toList();
   }
 
+  /** Returns whether this node's clock counts, which that of a search-only node does not. */
+  boolean hasVote() {
+    return listNodes().contains(transport.getLocalNode());
+  }
+
   /** Counts this node and its peers, or returns 0 while the cluster's nodes are unknown. */
   int countClocks() {
     return listNodes().isEmpty() ? 0 : listPeers().size() + 1;
@@ -267,9 +276,8 @@ public final class ClusterClock implements Clock {
         Math.clamp(Math.ceilDiv(peerCount, REQUESTS_PER_CHECK), 1, MAX_CHECKS_PER_RETRY));
   }
 
-  /** Returns whether {@code nodeCount} is a majority of this node and its peers. */
-  static boolean isMajority(long nodeCount, int peerCount) {
-    return 2 * nodeCount > peerCount + 1;
+  static boolean isMajority(long voteCount, int voterCount) {
+    return 2 * voteCount > voterCount;
   }
 
   /** One reading of the peers' clocks. A later step of the wall clock supersedes it. */
@@ -278,6 +286,8 @@ public final class ClusterClock implements Clock {
     private final long startMillis = getMonotonicMillis();
     private final List<Long> peerOrigins = new ArrayList<>();
     private final List<NodeId> peers;
+    private final boolean hasLocalVote = hasVote();
+    private final int voterCount;
     private int answerCount;
 
     /** False if it was superseded, or left a dispute that the missing answers could decide. */
@@ -285,6 +295,7 @@ public final class ClusterClock implements Clock {
 
     Comparison(List<NodeId> peers) {
       this.peers = peers;
+      voterCount = peers.size() + (hasLocalVote ? 1 : 0);
     }
 
     void sendRequests() {
@@ -345,19 +356,23 @@ public final class ClusterClock implements Clock {
       return Stream.concat(Stream.of(origins.wallOrigin), peerOrigins.stream());
     }
 
+    private Stream<Long> streamVotes() {
+      return hasLocalVote ? streamOrigins() : peerOrigins.stream();
+    }
+
     private boolean hasMajority(long origin) {
-      return isMajority(countVotes(origin), peers.size());
+      return isMajority(countVotes(origin), voterCount);
     }
 
     private long countVotes(long origin) {
-      return streamOrigins().filter(other -> isWithinTolerance(origin, other)).count();
+      return streamVotes().filter(other -> isWithinTolerance(origin, other)).count();
     }
 
     /** Returns {@link Long#MIN_VALUE} if only a minority has answered. */
     private long computeReachedOrigin() {
-      return streamOrigins()
+      return streamVotes()
           .sorted(Comparator.reverseOrder())
-          .skip((peers.size() + 1) / 2)
+          .skip(voterCount / 2)
           .findFirst()
           .orElse(Long.MIN_VALUE);
     }
@@ -370,8 +385,7 @@ public final class ClusterClock implements Clock {
       return isAgreed(origins.wallOrigin)
           ? Optional.of(origins.wallOrigin)
           : streamOrigins()
-              .filter(
-                  origin -> countVotes(origin) >= Math.max(2, Math.ceilDiv(peers.size() + 1, 2)))
+              .filter(origin -> countVotes(origin) >= Math.max(2, Math.ceilDiv(voterCount, 2)))
               .findFirst();
     }
 
@@ -385,7 +399,7 @@ public final class ClusterClock implements Clock {
         return initialOrigin.get();
       }
       long origin = origins.getEffectiveOrigin();
-      return (isOverruled && !isMajority(peerOrigins.size() + 1L, peers.size()))
+      return (isOverruled && !isMajority(streamVotes().count(), voterCount))
               || peerOrigins.stream().anyMatch(other -> isWithinTolerance(origin, other))
           ? origin
           : origins.wallOrigin;

@@ -7,8 +7,10 @@ import io.cedarline.storage.disk.AtomicFile;
 import io.cedarline.storage.disk.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,7 @@ public final class ConfirmedClock {
   private final ClusterClock clock;
   private final Path directory;
   private final Executor executor;
+  private final BooleanSupplier hasIndices;
 
   /** The time that counts if this node starts alone, or its peers leave before any answers. */
   private final AtomicFile<Long> soleFile;
@@ -49,6 +52,15 @@ public final class ConfirmedClock {
 
   /** Whether {@link #reading} follows the first comparison in which a majority agreed. */
   private boolean wasCompared;
+
+  /**
+   * Whether this process has been the only node of a cluster with indices, and thus a majority. The
+   * first node of a bootstrap has no indices.
+   */
+  private boolean wasSoleMajority;
+
+  /** The last confirmed origin that was also a majority's. It outlasts an agreement on a jump. */
+  private OptionalLong agreedOrigin = OptionalLong.empty();
 
   private int acceptedAdvanceCount;
 
@@ -74,7 +86,13 @@ public final class ConfirmedClock {
   private boolean isJumpStored;
 
   /** Reads its files in {@code directory}, and writes nothing. */
-  public ConfirmedClock(ClusterClock clock, Disk disk, Path directory, Executor executor) {
+  public ConfirmedClock(
+      ClusterClock clock,
+      Disk disk,
+      Path directory,
+      Executor executor,
+      BooleanSupplier hasIndices) {
+    this.hasIndices = hasIndices;
     this.clock = clock;
     this.directory = directory;
     this.executor = executor;
@@ -109,13 +127,18 @@ public final class ConfirmedClock {
     }
   }
 
-  /** Repeats a reading that a pause of the process has divided, which would look like a jump. */
+  /**
+   * Repeats a reading that a pause of the process has divided, which would look like a jump. Until
+   * the first agreement, it omits an advance beyond the wall clock that no majority has verified,
+   * which would hide a later step of the wall clock.
+   */
   private long readOrigin() {
     while (true) {
       long monotonicMillis = clock.getMonotonicMillis();
-      long epochMillis = clock.getEpochMillis();
+      long wallOrigin = clock.getWallMillis() - monotonicMillis;
+      long origin = clock.getEpochMillis() - monotonicMillis;
       if (clock.getMonotonicMillis() - monotonicMillis < CHECK_INTERVAL.toMillis()) {
-        return epochMillis - monotonicMillis;
+        return wasCompared || clock.isAgreed(origin) ? origin : Math.min(origin, wallOrigin);
       }
     }
   }
@@ -134,7 +157,8 @@ public final class ConfirmedClock {
     }
     // The first majority overrules a clock that started slow or stepped back, which is no jump.
     boolean acceptsChange =
-        nodeCount == 0 || (isStarting && !reading.hasJump() && !clock.hasSteppedForward());
+        nodeCount == 0
+            || (isStarting && !wasSoleMajority && !reading.hasJump() && !clock.hasSteppedForward());
     long confirmedOrigin = acceptsChange ? origin : reading.confirmedOrigin;
     if (origin - reading.origin > ClusterClock.TOLERANCE_MILLIS) {
       boolean undoesBackwardStep = nodeCount > 1 && originBeforeBackwardStep > confirmedOrigin;
@@ -154,7 +178,24 @@ public final class ConfirmedClock {
     }
     boolean isJump = origin - confirmedOrigin > ClusterClock.TOLERANCE_MILLIS;
     reading = new Reading(origin, isJump ? confirmedOrigin : origin);
+    boolean isSoleMajority = nodeCount == 1 && hasIndices.getAsBoolean();
+    wasSoleMajority |= isSoleMajority;
+    if (isSoleMajority || clock.isAgreed(reading.confirmedOrigin)) {
+      agreedOrigin = OptionalLong.of(reading.confirmedOrigin);
+    }
     return reading;
+  }
+
+  /** Returns whether this process has seen a majority at the confirmed time of {@code current}. */
+  synchronized boolean wasAgreed(Reading current) {
+    return agreedOrigin.stream()
+        .anyMatch(origin -> ClusterClock.isWithinTolerance(origin, current.confirmedOrigin));
+  }
+
+  /** Returns whether the confirmed time of {@code current} continues a majority's last time. */
+  synchronized boolean isAgreed(Reading current) {
+    return clock.isAgreed(current.confirmedOrigin)
+        || (wasSoleMajority && !current.hasJump() && wasAgreed(current));
   }
 
   /** Call before {@code origin} replaces that of {@link #reading}. */

@@ -122,7 +122,7 @@ class ClockVoteTest {
       ClusterClock clock = new ClusterClock(runtime, transport, () -> ids);
       ConfirmedClock confirmedClock =
           new ConfirmedClock(
-              clock, new SimulatedDisk(scheduler.createRandom()), Path.of("/"), loop);
+              clock, new SimulatedDisk(scheduler.createRandom()), Path.of("/"), loop, () -> true);
       ClockJumpExchange exchange =
           new ClockJumpExchange(transport, clock, confirmedClock, List::of, () -> hasExchange);
       // It registers the handler that reports the wall clock.
