@@ -41,7 +41,7 @@ final class ColumnProfile {
   /** With two separators, the first separates thousands. */
   private static final Pattern GROUPED_NUMBER = Pattern.compile("[.,]\\d+[.,]");
 
-  private static final Pattern THREE_DECIMALS = Pattern.compile(".*[.,]\\d{3}");
+  private static final Pattern THREE_DECIMALS = Pattern.compile("\\D*0?[.,]\\d{3}");
 
   /** From this ratio of ambiguous numbers to proofs, the proofs may be typing errors. */
   private static final int RARE_PROOF_RATIO = 10;

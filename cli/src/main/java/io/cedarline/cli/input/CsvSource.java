@@ -135,7 +135,10 @@ final class CsvSource implements RowSource {
     }
     long shorterRowCount = 0;
     for (Map.Entry<Integer, Long> entry : rowCountsByCellCount.entrySet()) {
-      int minRatio = entry.getKey() <= header.values().size() ? 1 : ROWS_PER_SHORTER_ROW;
+      int minRatio =
+          options.hasTrailingDelimiters || entry.getKey() <= header.values().size()
+              ? 1
+              : ROWS_PER_SHORTER_ROW;
       if (entry.getValue() >= shorterRowCount * minRatio) {
         maxCellCount = entry.getKey();
       }

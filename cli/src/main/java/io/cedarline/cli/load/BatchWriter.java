@@ -68,6 +68,9 @@ final class BatchWriter {
     if (hasUncertainRows(results)
         && isResumed
         && (options.uncertainRows == UncertainRows.RESEND || hasAllDocuments(batch))) {
+      if (options.uncertainRows == UncertainRows.RESEND) {
+        RestartCheck.checkResentItems(batch.getItems());
+      }
       beginBatch(batch);
       results = sendBulks(batch);
     }

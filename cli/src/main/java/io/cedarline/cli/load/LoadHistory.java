@@ -4,6 +4,7 @@ import io.cedarline.metadata.state.LoadRecord;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -28,6 +29,15 @@ final class LoadHistory {
 
   @Nullable Checkpoint findLatest(Predicate<LoadState> filter) {
     return loads.stream().filter(load -> filter.test(load.state())).findFirst().orElse(null);
+  }
+
+  /** Returns the record of a load of {@code request} that ended before its first row. */
+  Optional<LoadRecord> findRowlessRecord(LoadRequest request) {
+    return checkpoints.stream()
+        .filter(checkpoint -> !checkpoint.mayHaveWritten())
+        .map(Checkpoint::getRecord)
+        .filter(record -> request.hasContentOf(record) && request.hasOptionsOf(record))
+        .findFirst();
   }
 
   List<LoadRecord> listRecords(LoadState.Kind kind) {

@@ -45,8 +45,17 @@ record OwnIdPlanner(
     checkLegacyKeys(local);
     LoadRecord record = request.createRecord(false);
     boolean isRestart = previous != null || isSuperseded;
-    if (isRestart) {
+    if (isRestart || (request.flags().restarts && !records.restoredFrom().isEmpty())) {
       RestartCheck.checkKeyedRows(source);
+    }
+    if (previous == null && request.flags().allowsUnrecorded) {
+      // The record of an attempt that timed out may still be stored. It must then be this load's.
+      String digest = record.mappingsDigest();
+      record =
+          history
+              .findRowlessRecord(request)
+              .filter(earlier -> earlier.mappingsDigest().equals(digest))
+              .orElse(record);
     }
     return history.createCheckpoint(request, record, Kind.OWN_IDS, isRestart);
   }

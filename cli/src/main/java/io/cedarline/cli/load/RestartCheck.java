@@ -4,35 +4,72 @@ import com.carrotsearch.hppc.LongHashSet;
 import io.cedarline.cli.input.Row;
 import io.cedarline.cli.input.RowSource;
 import java.io.IOException;
+import java.util.List;
 
-/** Refuses to load a file again if the rows of one id would not take effect in its order. */
+/**
+ * Refuses to send rows again if those of one id would not take effect in their order. The server
+ * applies a row without its own key again, but may answer one with a key by its stored outcome. One
+ * thread owns an instance.
+ */
 final class RestartCheck {
-  private RestartCheck() {}
+  private final LongHashSet keylessIdHashes = new LongHashSet();
+  private final LongHashSet keyedIdHashes = new LongHashSet();
+  private final String option;
+  private final String advice;
 
-  /**
-   * Throws if a row with its own key follows a row of the same id without one. The server applies
-   * the earlier row again, but may answer the later one with its stored outcome.
-   */
+  private RestartCheck(String option, String advice) {
+    this.option = option;
+    this.advice = advice;
+  }
+
+  /** Checks a file for {@code --restart}. */
   static void checkKeyedRows(RowSource source) throws IOException {
-    if (!source.hasKeysWithIds()) {
+    if (source.hasKeysWithIds()) {
+      RestartCheck check =
+          new RestartCheck(
+              "--restart",
+              "To write both, remove the key. To add only new rows, put them in a new file. Or load"
+                  + " this file into a new index.");
+      source.readRows(
+          (row, _) -> {
+            if (row instanceof Row.Write write) {
+              check.addRow(write);
+            }
+          });
+    }
+  }
+
+  /** Checks a batch for {@code --uncertain-rows resend}. */
+  static void checkResentItems(List<Item> items) {
+    RestartCheck check =
+        new RestartCheck(
+            "--uncertain-rows resend",
+            "Pass --uncertain-rows skip, and load the rows that are missing from a new file.");
+    items.forEach(item -> check.addRow(item.write()));
+  }
+
+  private void addRow(Row.Write write) {
+    if (!write.metadata().has(Row.ID)) {
       return;
     }
-    LongHashSet keylessIdHashes = new LongHashSet();
-    source.readRows(
-        (row, _) -> {
-          if (row instanceof Row.Write write && write.metadata().has(Row.ID)) {
-            String id = write.metadata().get(Row.ID).asText();
-            if (!write.hasKey()) {
-              keylessIdHashes.add(DerivedIds.hashText(id));
-            } else if (keylessIdHashes.contains(DerivedIds.hashText(id))) {
-              throw new IllegalArgumentException(
-                  ("line %d has an [idempotency_key], but an earlier row with the id [%s] has none."
-                       + " --restart would write only the earlier row again, so no row was written."
-                       + " To write both, remove the key. To add only new rows, put them in a new"
-                       + " file. Or load this file into a new index.")
-                      .formatted(write.line(), id));
-            }
-          }
-        });
+    String id = write.metadata().get(Row.ID).asText();
+    long idHash = DerivedIds.hashText(id);
+    if (write.hasKey()
+        ? keylessIdHashes.contains(idHash)
+        : readsDocument(write) && keyedIdHashes.contains(idHash)) {
+      throw new IllegalArgumentException(
+          "of line %d and an earlier row with the id [%s], only one has an [idempotency_key]. %s would write only the other again, so no row was written. %s"
+              .formatted(write.line(), id, option, advice));
+    }
+    if (write.hasKey()) {
+      keyedIdHashes.add(idHash);
+    } else {
+      keylessIdHashes.add(idHash);
+      keyedIdHashes.remove(idHash);
+    }
+  }
+
+  private static boolean readsDocument(Row.Write write) {
+    return write.action().equals("update") || write.action().equals("create");
   }
 }

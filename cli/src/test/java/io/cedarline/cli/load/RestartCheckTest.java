@@ -33,4 +33,15 @@ class RestartCheckTest {
     String content = KEYLESS_ROW.replace('A', 'B') + KEYED_ROW + KEYED_ROW + KEYLESS_ROW;
     assertThatNoException().isThrownBy(() -> RestartCheck.checkKeyedRows(scanContent(content)));
   }
+
+  @Test
+  void refusesAKeylessUpdateOfWhatAKeyedRowHasLeft() {
+    String update = "{'update':{'_id':'A'}}\n{'doc':{}}\n";
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> RestartCheck.checkKeyedRows(scanContent(KEYED_ROW + update)))
+        .withMessageContaining("line 2");
+    assertThatNoException()
+        .isThrownBy(
+            () -> RestartCheck.checkKeyedRows(scanContent(KEYED_ROW + KEYLESS_ROW + update)));
+  }
 }
