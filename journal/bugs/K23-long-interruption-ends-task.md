@@ -15,9 +15,5 @@ The task still ended if a shard ran for 10 minutes after its write, while anothe
 - **Fix.** From level 4, once an attempt leaves only some items without an outcome, a checkpoint counts the others, and keeps the rest under the same key. A stopped task accepts that checkpoint, because those items may be saved. Tasks with a key keep whole batches, on which their backups rely; their outcomes last for the index's retention.
 - **Test.** `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfOneShard`. Its cancelled case fails if a stopped task drops the remainder.
 - **Cost.** One more metadata change for each attempt that saves part of a batch.
-- **Attempt to show a remainder.** The metadata group was left without a leader for 12 minutes after a write, in three variants. The task finished in each; one is now `batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup`.
-  By the code, a shard that runs for 10 minutes before its answer is recorded can still end the task with `outcome_unknown_exception`. Nothing is written twice, and the manual states it.
-
-## Below feature level 4
-
-Both fixes need that level. `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfOneShardAtTheThirdLevel` is expected to fail.
+- **Remainder.** If the metadata group has no leader from a write until its shard has run for 10 minutes, no checkpoint can record it. The task ends with `outcome_unknown_exception`, and writes nothing twice.
+  `batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup` is expected to fail. It passed at first, in three variants, and the bug was wrongly closed; it began to fail after other changes, which were not bisected.

@@ -10,8 +10,8 @@ The cause: every replica logs and decodes the whole definition, and the budget c
 | Also refuse beyond 1/16 of the heap for each node's replicas, and 1/8 for changes | At 54 MB, which that allows, one node exited in a run with a reshard, ten new fields and a restart. |
 | Refuse beyond 1/32 and 1/16 (chosen) | The same run passes at 27 MB. |
 
-The check runs only when a definition grows or a reshard starts, so it never refuses a move or a drain. It takes the mean of the nodes.
+The check runs only when a definition changes or a reshard starts, so it never refuses a move or a drain. It takes the mean of the nodes.
 
 - **Tests:** `MetadataGroupTest.definitionBudgetCountsTheCopyOfEachReplica`, and `limits/definition_of_many_shards_exhausts_heap.py`.
 - **Cost:** some indices that worked are refused on small heaps. At 14 GiB, a node can hold 190 replicas with such a definition.
-- **Remainder:** a node that already holds such an index needs a larger heap to start. Raising `number_of_replicas` is checked with the former count, and the loss of nodes raises the mean unchecked.
+- **Remainder:** a node that already holds such an index needs a larger heap to start. The removal of nodes raises the mean unchecked; see [core-280](core-280-replicas-pass-budget.md).

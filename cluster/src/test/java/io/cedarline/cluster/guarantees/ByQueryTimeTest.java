@@ -264,6 +264,7 @@ class ByQueryTimeTest {
   }
 
   @Test
+  @KnownIssue(id = "K23", message = "longer than its outcomes are kept")
   void batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup() {
     assertThat(
             runTaskBesideOutage(

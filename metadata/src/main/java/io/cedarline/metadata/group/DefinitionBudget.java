@@ -3,13 +3,15 @@ package io.cedarline.metadata.group;
 import io.cedarline.common.error.CedarlineException;
 import io.cedarline.common.error.ErrorType;
 import io.cedarline.common.index.IndexDefinition;
+import io.cedarline.metadata.placement.VoterCounts;
+import io.cedarline.metadata.state.ByQueryState.Target;
 import io.cedarline.metadata.state.ClusterState;
 import io.cedarline.metadata.state.IndexMetadata;
 import io.cedarline.metadata.state.LoadRecord;
 import io.cedarline.metadata.state.NodeRole;
-import io.cedarline.metadata.state.ShardRoute;
 import io.cedarline.metadata.state.Task;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +24,8 @@ import java.util.stream.Stream;
  *     it.
  */
 record DefinitionBudget(long maxCharacterCount) {
+  private static final int RESTORE_FACTOR = 8;
+
   static final DefinitionBudget LOCAL = new DefinitionBudget(Runtime.getRuntime().maxMemory() / 32);
 
   /**
@@ -38,17 +42,7 @@ record DefinitionBudget(long maxCharacterCount) {
       throw createRefusal(
           "the settings and mappings of all indices", characterCount, limit, "delete indices");
     }
-    if (countDefinitionCharacters(next) > countDefinitionCharacters(previous)
-        || streamReshards(next).count() > streamReshards(previous).count()) {
-      long replicatedCount = countReplicatedCharacters(next);
-      if (replicatedCount > limit) {
-        throw createRefusal(
-            "the copies of settings and mappings in one node's replicas",
-            replicatedCount,
-            limit,
-            "use fewer shards, add nodes");
-      }
-    }
+    checkReplicas(previous, next, limit);
     long pinnedCount = countPinnedCharacters(next);
     if (pinnedCount > maxCharacterCount / 2 && pinnedCount > countPinnedCharacters(previous)) {
       throw createRefusal(
@@ -57,6 +51,32 @@ record DefinitionBudget(long maxCharacterCount) {
           maxCharacterCount / 2,
           "wait for those tasks, cancel some");
     }
+  }
+
+  /**
+   * The removal of nodes or an earlier release can have exceeded {@code limit}. New fields, small
+   * indices and the restore of such a cluster's backup must then still pass.
+   */
+  private void checkReplicas(ClusterState previous, ClusterState next, long limit) {
+    if (listDefinitions(next).equals(listDefinitions(previous))
+        && streamReshards(next).count() <= streamReshards(previous).count()) {
+      return;
+    }
+    boolean isRestoring = countOpenIndices(next) < next.indices().size();
+    long replicaLimit = isRestoring ? RESTORE_FACTOR * maxCharacterCount : limit;
+    long characterCount = countReplicatedCharacters(next);
+    if (characterCount > replicaLimit
+        && characterCount - countReplicatedCharacters(previous) > maxCharacterCount / 100) {
+      throw createRefusal(
+          "the copies of settings and mappings in one node's replicas",
+          characterCount,
+          replicaLimit,
+          "use fewer shards or replicas, add nodes");
+    }
+  }
+
+  private static List<List<IndexDefinition>> listDefinitions(ClusterState state) {
+    return state.indices().values().stream().map(IndexMetadata::getDefinitions).toList();
   }
 
   private static CedarlineException createRefusal(
@@ -72,15 +92,11 @@ record DefinitionBudget(long maxCharacterCount) {
   }
 
   private static long countCharacters(ClusterState state) {
-    return countDefinitionCharacters(state)
+    return state.indices().values().stream().mapToLong(DefinitionBudget::countCharacters).sum()
         + state.indices().values().stream()
             .flatMap(index -> index.loads().stream())
             .mapToLong(LoadRecord::countCharacters)
             .sum();
-  }
-
-  private static long countDefinitionCharacters(ClusterState state) {
-    return state.indices().values().stream().mapToLong(DefinitionBudget::countCharacters).sum();
   }
 
   private static long countCharacters(IndexMetadata index) {
@@ -91,25 +107,27 @@ record DefinitionBudget(long maxCharacterCount) {
     return (long) definition.settingsJson().length() + definition.mappingsJson().length();
   }
 
-  /** Every replica logs its index's definitions. Returns a node's mean after all reshards. */
+  /** Every replica logs its index's definitions. Returns a node's mean once all are placed. */
   private static long countReplicatedCharacters(ClusterState state) {
-    long characterCount = 0;
-    for (IndexMetadata index : state.indices().values()) {
-      List<ShardRoute> routes = state.getRoutes(index.uuid());
-      long shardCount =
-          streamReshards(state)
-              .filter(task -> task.indexUuid().equals(index.uuid()))
-              .mapToLong(Task::target)
-              .findAny()
-              .orElse(routes.size());
-      int copyCount = routes.stream().mapToInt(route -> route.getNodes().size()).min().orElse(0);
-      characterCount += countCharacters(index) * shardCount * copyCount;
-    }
     long holderCount =
         state.nodes().values().stream()
             .filter(node -> node.hasRole(NodeRole.DATA) || node.hasRole(NodeRole.SEARCH))
             .count();
+    long characterCount = 0;
+    for (IndexMetadata index : state.indices().values()) {
+      long shardCount =
+          findReshard(state, index)
+              .map(task -> (long) task.target())
+              .orElseGet(() -> (long) state.getRoutes(index.uuid()).size());
+      int copyCount =
+          VoterCounts.computeTarget(state, index) + index.parseSettings().getSearchReplicaCount();
+      characterCount += countCharacters(index) * shardCount * Math.min(copyCount, holderCount);
+    }
     return characterCount / Math.max(1, holderCount);
+  }
+
+  private static Optional<Task> findReshard(ClusterState state, IndexMetadata index) {
+    return streamReshards(state).filter(task -> task.indexUuid().equals(index.uuid())).findAny();
   }
 
   private static Stream<Task> streamReshards(ClusterState state) {
@@ -122,9 +140,28 @@ record DefinitionBudget(long maxCharacterCount) {
         .flatMap(task -> Stream.ofNullable(task.byQuery()))
         .flatMap(byQuery -> Stream.ofNullable(byQuery.plan()))
         .flatMap(plan -> plan.targets().stream())
-        .flatMap(target -> Stream.ofNullable(target.pin()))
-        .flatMap(pin -> Stream.ofNullable(pin.definition()))
-        .mapToLong(DefinitionBudget::countCharacters)
+        .mapToLong(
+            target ->
+                state
+                    .findIndex(target.indexUuid())
+                    .map(index -> countPinnedCharacters(state, index, target))
+                    .orElse(0L))
         .sum();
+  }
+
+  /** Includes what the end of a running rollover or reshard adds, which must not be refused. */
+  private static long countPinnedCharacters(
+      ClusterState state, IndexMetadata index, Target target) {
+    if (target.pin() == null) {
+      return 0;
+    }
+    IndexDefinition pinned = target.findDefinition(index);
+    List<IndexDefinition> definitions = index.getDefinitions();
+    if (findReshard(state, index).isPresent()
+        || definitions.stream()
+            .anyMatch(each -> !each.settingsJson().equals(pinned.settingsJson()))) {
+      return countCharacters(pinned);
+    }
+    return definitions.stream().allMatch(pinned::equals) ? 0 : pinned.mappingsJson().length();
   }
 }

@@ -59,7 +59,10 @@ public final class FieldValueFormat {
     if (pattern != null && dateFormat == null && decimalFormat == null && !isShapeFormat) {
       throw FieldType.createError(
           "field [%s] of type [%s] does not support the format [%.256s]"
-              .formatted(field.getName(), field.getTypeName(), pattern));
+              .formatted(
+                  field.getName(),
+                  field.getTypeName(),
+                  DateFormat.removeCalendarYearMarker(pattern)));
     }
   }
 

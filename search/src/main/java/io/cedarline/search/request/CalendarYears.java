@@ -51,8 +51,9 @@ public final class CalendarYears {
       Set<String> dataKeys = DATA_KEYS.getOrDefault(key, Set.of());
       for (Map.Entry<String, JsonNode> property : object.properties()) {
         if (!dataKeys.contains(property.getKey())) {
-          hasChanged |=
-              markNode(hasAggregations ? AGGREGATION : property.getKey(), property.getValue());
+          boolean isBucketName = key.equals("filters") && !property.getKey().equals("filters");
+          String childKey = hasAggregations ? AGGREGATION : isBucketName ? "" : property.getKey();
+          hasChanged |= markNode(childKey, property.getValue());
         }
       }
     } else {
@@ -91,7 +92,7 @@ public final class CalendarYears {
     if (!markNode("", query)) {
       return false;
     }
-    wrapper.put("query", Base64.getEncoder().encodeToString(Json.toBytes(query)));
+    wrapper.put("query", Base64.getEncoder().encodeToString(Json.toCompactBytes(query)));
     return true;
   }
 }

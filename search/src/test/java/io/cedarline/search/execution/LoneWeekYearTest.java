@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +86,15 @@ class LoneWeekYearTest {
 
     assertThat(CalendarYears.markFormats(body, FeatureLevel.FOURTH)).isFalse();
     assertThat(body).isEqualTo(parseJson(json));
+  }
+
+  @Test
+  void nameOfABucketHidesNoFormat() {
+    ObjectNode body =
+        parseJson(
+            "{'aggs':{'a':{'filters':{'filters':{'aggs':{'range':{'meta':{'gte':'2021','format':'YYYY'}}}}}}}}");
+
+    assertThat(CalendarYears.markFormats(body, FeatureLevel.FOURTH)).isTrue();
   }
 
   @ParameterizedTest
