@@ -16,4 +16,4 @@ The task still ended if a shard ran for 10 minutes after its write, while anothe
 - **Test.** `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfOneShard`. Its cancelled case fails if a stopped task drops the remainder.
 - **Cost.** One more metadata change for each attempt that saves part of a batch.
 - **Remainder.** If the metadata group has no leader from a write until its shard has run for 10 minutes, no checkpoint can record it. The task ends with `outcome_unknown_exception`, and writes nothing twice.
-  `batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup` is expected to fail. It passed at first, in three variants, and the bug was wrongly closed; it began to fail after other changes, which were not bisected.
+  `batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup` is expected to fail. With one seed and 12 minutes it passed at first, and the bug was wrongly closed; unrelated changes then flipped its result twice. It now tries six seeds, for 30 minutes each.

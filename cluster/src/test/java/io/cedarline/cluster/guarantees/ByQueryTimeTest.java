@@ -266,14 +266,17 @@ class ByQueryTimeTest {
   @Test
   @KnownIssue(id = "K23", message = "longer than its outcomes are kept")
   void batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup() {
-    assertThat(
-            runTaskBesideOutage(
-                    SimulatedCluster.start(1, 3),
-                    false,
-                    Duration.ofSeconds(1),
-                    Duration.ofMinutes(12))
-                .failures())
-        .isEmpty();
+    // The surviving node must hold a saved part of the batch, which depends on the placement.
+    for (int seed = 1; seed <= 6; seed++) {
+      assertThat(
+              runTaskBesideOutage(
+                      SimulatedCluster.start(seed, 3),
+                      false,
+                      Duration.ofSeconds(1),
+                      Duration.ofMinutes(30))
+                  .failures())
+          .isEmpty();
+    }
   }
 
   @Test

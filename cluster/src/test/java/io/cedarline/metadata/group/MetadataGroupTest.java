@@ -338,11 +338,11 @@ class MetadataGroupTest {
             .formatted("x".repeat(11_000)));
     ClusterState created = cluster.getState();
 
-    assertThatThrownBy(() -> new DefinitionBudget(80_000).checkGrowth(empty, created))
+    assertThatThrownBy(() -> new DefinitionBudget(40_000).checkGrowth(empty, created))
         .hasMessageContaining("in one node's replicas");
     assertThatCode(
             () -> {
-              new DefinitionBudget(100_000).checkGrowth(empty, created);
+              new DefinitionBudget(50_000).checkGrowth(empty, created);
               new DefinitionBudget(1000).checkGrowth(created, created);
             })
         .doesNotThrowAnyException();

@@ -20,10 +20,10 @@ import java.util.stream.Stream;
  *
  * @param maxCharacterCount the JSON length up to which an index can be created. Existing indices
  *     may grow to twice that, so that their writes can still add fields, and so may a restore. The
- *     same holds for the copies in one node's replicas. Those in by-query tasks may have half of
- *     it.
+ *     limits of the copies in replicas and by-query tasks are multiples of it.
  */
 record DefinitionBudget(long maxCharacterCount) {
+  private static final int REPLICA_FACTOR = 2;
   private static final int RESTORE_FACTOR = 8;
 
   static final DefinitionBudget LOCAL = new DefinitionBudget(Runtime.getRuntime().maxMemory() / 32);
@@ -42,7 +42,7 @@ record DefinitionBudget(long maxCharacterCount) {
       throw createRefusal(
           "the settings and mappings of all indices", characterCount, limit, "delete indices");
     }
-    checkReplicas(previous, next, limit);
+    checkReplicas(previous, next);
     long pinnedCount = countPinnedCharacters(next);
     if (pinnedCount > maxCharacterCount / 2 && pinnedCount > countPinnedCharacters(previous)) {
       throw createRefusal(
@@ -54,16 +54,16 @@ record DefinitionBudget(long maxCharacterCount) {
   }
 
   /**
-   * The removal of nodes or an earlier release can have exceeded {@code limit}. New fields, small
+   * The removal of nodes or an earlier release can have exceeded the limit. New fields, small
    * indices and the restore of such a cluster's backup must then still pass.
    */
-  private void checkReplicas(ClusterState previous, ClusterState next, long limit) {
+  private void checkReplicas(ClusterState previous, ClusterState next) {
     if (listDefinitions(next).equals(listDefinitions(previous))
         && streamReshards(next).count() <= streamReshards(previous).count()) {
       return;
     }
     boolean isRestoring = countOpenIndices(next) < next.indices().size();
-    long replicaLimit = isRestoring ? RESTORE_FACTOR * maxCharacterCount : limit;
+    long replicaLimit = (isRestoring ? RESTORE_FACTOR : REPLICA_FACTOR) * maxCharacterCount;
     long characterCount = countReplicatedCharacters(next);
     if (characterCount > replicaLimit
         && characterCount - countReplicatedCharacters(previous) > maxCharacterCount / 100) {
