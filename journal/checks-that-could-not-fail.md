@@ -41,7 +41,7 @@ The action `voter-partition` leaves a leader with only its search replicas, whic
 deposed leader that never commits it. It now reads only the logs that end in the highest term among the reachable ones. If that term began after the write's commit, its election took place
 during the request, and so had a reachable majority itself. Asking which replica led during the request was rejected on paper, because a deposed leader can still report that it leads.
 
-Seeds 1 to 300 pass in all three variants. With a planted leader that commits by its own disk alone, the check fails 7 of 20 seeds with search replicas. No planted bug was found
+Seeds 1 to 300 pass in all three variants, and 301 to 1,300 in the main one. That is weak evidence, because only two seeds of an earlier run of 3,000 needed an appended membership. With a planted leader that commits by its own disk alone, the check fails 7 of 20 seeds with search replicas. No planted bug was found
 that only the tighter form catches. An applied membership is still accepted from any reachable replica, however old.
 
 ## Paths that no seed reached
