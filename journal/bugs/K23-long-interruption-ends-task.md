@@ -15,5 +15,5 @@ The task still ended if a shard ran for 10 minutes after its write, while anothe
 - **Fix.** From level 4, once an attempt leaves only some items without an outcome, a checkpoint counts the others, and keeps the rest under the same key. A stopped task accepts that checkpoint, because those items may be saved. Tasks with a key keep whole batches, on which their backups rely; their outcomes last for the index's retention.
 - **Test.** `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfOneShard`. Its cancelled case fails if a stopped task drops the remainder.
 - **Cost.** One more metadata change for each attempt that saves part of a batch.
-- **Remainder.** If the metadata group has no leader from a write until its shard has run for 10 minutes, no checkpoint can record it. The task ends with `outcome_unknown_exception`, and writes nothing twice.
-  `batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup` is expected to fail. With one seed and 12 minutes it passed at first, and the bug was wrongly closed; unrelated changes then flipped its result twice. It now tries six seeds, for 30 minutes each.
+- **Remainder.** If a shard runs for 10 minutes before its answer can be recorded, the task ends with `outcome_unknown_exception`, and writes nothing twice. `batchWithoutAKeySurvivesALongLossOfItsResponses` is expected to fail.
+- **What failed.** A first test of the remainder stopped the metadata group for 12 minutes. It passed, so the bug was wrongly closed. It failed only on the builds with the fix of J35 that was later undone, and passed in over 30 variants afterwards. The difference was not traced.

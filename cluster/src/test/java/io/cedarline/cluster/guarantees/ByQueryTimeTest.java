@@ -255,9 +255,7 @@ class ByQueryTimeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void batchWithoutAKeySurvivesALongOutageOfOneShard(boolean isCancelled) {
-    ByQueryState.Result result =
-        runTaskBesideOutage(
-            SimulatedCluster.start(1, 3), isCancelled, Duration.ofMinutes(12), Duration.ZERO);
+    ByQueryState.Result result = runTaskBesideOutage(SimulatedCluster.start(1, 3), isCancelled);
 
     assertThat(result.failures()).isEmpty();
     assertThat(result.changedCount()).isEqualTo(isCancelled ? 2 * BATCH_SIZE : DOCUMENT_COUNT);
@@ -265,18 +263,19 @@ class ByQueryTimeTest {
 
   @Test
   @KnownIssue(id = "K23", message = "longer than its outcomes are kept")
-  void batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup() {
-    // The surviving node must hold a saved part of the batch, which depends on the placement.
-    for (int seed = 1; seed <= 6; seed++) {
-      assertThat(
-              runTaskBesideOutage(
-                      SimulatedCluster.start(seed, 3),
-                      false,
-                      Duration.ofSeconds(1),
-                      Duration.ofMinutes(30))
-                  .failures())
-          .isEmpty();
-    }
+  void batchWithoutAKeySurvivesALongLossOfItsResponses() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    ByQueryFixture fixture = createFixtureWithoutReplicas(cluster);
+    String taskId = fixture.startTask(ALL);
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet -> packet.rpcName().startsWith("document.write") && packet.isResponse());
+    cluster.await(fixture.getProcess().getByQuery().rethrottleTask(taskId, -1, TIMEOUT));
+    cluster.runFor(Duration.ofMinutes(20));
+    cluster.getNetwork().heal();
+
+    assertThat(fixture.finishTask(taskId).failures()).isEmpty();
   }
 
   @Test
@@ -288,19 +287,13 @@ class ByQueryTimeTest {
     cluster.awaitAllNodes();
     cluster.awaitState(state -> state.routes().get(ShardId.METADATA).getVoterNodes().size() == 3);
 
-    assertThat(
-            runTaskBesideOutage(cluster, false, Duration.ofMinutes(12), Duration.ZERO).failures())
-        .isEmpty();
+    assertThat(runTaskBesideOutage(cluster, false).failures()).isEmpty();
   }
 
-  /**
-   * Kills a follower during the second batch, and the metadata leader {@code leaderDelay} later.
-   */
+  /** Kills a follower during the second batch, and the metadata leader 12 minutes later. */
   private static ByQueryState.Result runTaskBesideOutage(
-      SimulatedCluster cluster, boolean isCancelled, Duration leaderDelay, Duration restartDelay) {
-    ByQueryFixture fixture =
-        new ByQueryFixture(cluster, "{'settings':{'number_of_shards':3,'number_of_replicas':0}}");
-    fixture.saveDocuments(DOCUMENT_COUNT, _ -> "{}");
+      SimulatedCluster cluster, boolean isCancelled) {
+    ByQueryFixture fixture = createFixtureWithoutReplicas(cluster);
     String taskId = fixture.startTask(ALL);
     SimulatedNode leader = cluster.awaitLeader(ShardId.METADATA);
     SimulatedNode follower =
@@ -311,12 +304,18 @@ class ByQueryTimeTest {
     if (isCancelled) {
       cluster.await(leader.getProcess().getByQuery().cancelTask(taskId, TIMEOUT));
     }
-    cluster.runFor(leaderDelay);
+    cluster.runFor(Duration.ofMinutes(12));
     leader.kill();
-    cluster.runFor(restartDelay);
     leader.start();
     follower.start();
     cluster.awaitStartup();
     return fixture.finishTask(taskId);
+  }
+
+  private static ByQueryFixture createFixtureWithoutReplicas(SimulatedCluster cluster) {
+    ByQueryFixture fixture =
+        new ByQueryFixture(cluster, "{'settings':{'number_of_shards':3,'number_of_replicas':0}}");
+    fixture.saveDocuments(DOCUMENT_COUNT, _ -> "{}");
+    return fixture;
   }
 }
