@@ -167,6 +167,6 @@ Another model, which wrote none of these, read them.
 | `LoneWeekYearTest`, `SearchCluster`, `MappingChangesTest`, `InferredIntegersTest` | Follow new methods. The first parses its request as a coordinator of level 4. | The same cases. A new test covers level 3. |
 | `SchemaBuildTest` | Deleted. | It came with the fix of J35's stall, and went with its undoing. That stall is an expected failure again. |
 | `retry_with_missing_name_omits_restored_index.py` | Left CI. | The script is unchanged, and `ByQueryRestoreTest.missingNameDoesNotHideARestoredIndexFromTheRetry` covers it in CI. |
-| `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup` | Has six seeds and 30 minutes instead of one and 12, and is an expected failure. | The workload is harder, and shows a remainder of K23 that the first form missed. As an expected failure, it no longer guards the case that passed. |
+| `ByQueryTimeTest.batchWithoutAKeySurvivesALongOutageOfTheMetadataGroup` | Has six seeds and 30 minutes instead of one and 12, and is an expected failure. | The workload is harder, and shows a remainder of K23 that the first form missed. As an expected failure, it no longer guarded the case that passed. `batchWithoutAKeySurvivesALongLossOfItsResponses` then replaced it, so no test has a long outage of the metadata group during a batch. |
 | `MetadataGroupTest.definitionBudgetCountsTheCopyOfEachReplica` | Halves both budgets. | It follows the product's limit for a creation, which doubled. It still brackets that limit as closely. |
 | `ClockVoteTest` | Follows a new parameter. | The same cases. |
