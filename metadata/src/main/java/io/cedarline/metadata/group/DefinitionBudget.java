@@ -117,7 +117,7 @@ record DefinitionBudget(long maxCharacterCount) {
     for (IndexMetadata index : state.indices().values()) {
       long shardCount =
           findReshard(state, index)
-              .map(task -> (long) task.target())
+              .map(Task::target)
               .orElseGet(() -> (long) state.getRoutes(index.uuid()).size());
       int copyCount =
           VoterCounts.computeTarget(state, index) + index.parseSettings().getSearchReplicaCount();
