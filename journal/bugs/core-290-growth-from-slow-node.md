@@ -1,6 +1,6 @@
 # core-290: growth from a node with a slow clock makes the right clocks a jump
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes.
 
 - **Severity:** low: late expiry and yellow health until `confirm_clock`, with one wrong clock. **A regression of 4d74dc4e**, with the cause of core-291.
 - **Promise:** H8, and docs/housekeeping.md#clock-jumps ("A node starts with a slow clock: the first majority overrules the clock, which is no jump"). The new rule for a sole node does not apply, because it has no indices.
@@ -11,3 +11,4 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - **d1ffc035:** passes.
 - Script: `clocks/growth_from_slow_node_delays_expiry.py`
 - `VIOLATION: 0 due documents have expired, and health says ['node [n0] delays expiry by 3600 s, because its clock jumped or it was stopped for that long', 'node [n1] delays expiry by 3600 s, because its clock jumped or it was stopped for that long', 'node [n2] delays expiry by 3600 s, because its clock jumped or`
+- Fix: see [core-291](core-291-joining-node-adopts-fast-clock.md). The script failed without the fix.

@@ -1,6 +1,6 @@
 # core-291: a joining node takes the first node's clock for a majority's, and a by-query task deletes live documents
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes.
 
 - **Severity:** data loss with ONE wrong clock, when a cluster grows from one node to two. **A regression of 4d74dc4e.**
 - **Promise:** docs/by-query.md (`now` is the time on which a majority agrees, and otherwise a 503), docs/cluster.md#clocks (only a node with the `search` role alone omits its own clock), W27.
@@ -11,3 +11,4 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - **d1ffc035:** passes (503, nothing deleted).
 - Script: `clocks/joining_node_adopts_fast_clock.py`
 - `VIOLATION: 100 of 100 documents of tomorrow are deleted`
+- Fix: a node has a vote by its configured roles, not by its first cluster state. Cost: [core-294](core-294-tied-node.md), which needs two wrong clocks, was hidden by this bug. The script failed without the fix.

@@ -1,6 +1,6 @@
 # core-300: one repetition of a refused `load` undoes the fix of clients-260
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: doubled events and a reverted edit, with exit code 0. It takes an outage of the metadata majority, and a user who follows both pieces of advice in the message.
 - Promise: C7, B2.
@@ -12,3 +12,4 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - d1ffc035: does not have it (the same script passes). This build failed in both runs, and `--control` passes.
 - Script: `load/second_attempt_forgets_late_record.py`
 - `VIOLATION: 2 rows and 1 edit have 5 events; A is {'price': 1}; the runs after the outage exited with [1, 0]`
+- Fix: the rowless record is reused whatever the options. Cost: none. The script failed without the fix.

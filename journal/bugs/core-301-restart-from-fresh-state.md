@@ -1,6 +1,6 @@
 # core-301: `--restart` from a new state directory omits the check of rows with keys if the file has changed
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: a wrong value with exit code 0 and "3 written", with plain use (a job in a fresh container, whose file has gained rows).
 - Promise: C8 (file order per id), and docs/load.md: with `--restart`, "the load is refused if a row with a key follows one of the same id without a key".
@@ -10,3 +10,4 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - d1ffc035: has it.
 - Script: `load/restart_from_fresh_state_reverts_rows.py`
 - `VIOLATION: --restart exited with 0; L1 is {'price': 100}, expected the price 80`
+- Fix: `--restart` runs the check in every index that has documents. Cost: it also refuses a new file of that form there. Without `--restart`, such a changed file from a new state directory is still taken for new; see clients-267. The script failed without the fix.

@@ -1,6 +1,6 @@
 # core-304: an index with over half of the budget for copies can never roll over
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: a refused request with plain use; no data is harmed. The index was admitted, and cannot follow the message's advice to use fewer shards.
 - Promise: H1, L3. docs/api.md#limits and CHANGELOG.md apply this limit to "a new index, a reshard or more replicas", and name no rollover.
@@ -10,3 +10,4 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - d1ffc035: does not have it; the same rollover completes there with the same heap.
 - Script: `limits/budget_refuses_rollover.py`
 - `VIOLATION: the rollover got 400: the copies of settings and mappings in one node's replicas would have 53931288 characters, but the heap allows 41943040; use fewer shards or replicas, add nodes, or give the nodes more memory`
+- Fix: only the larger of an index's definitions counts. Cost: a rollover can take twice the limit. The script failed without the fix.

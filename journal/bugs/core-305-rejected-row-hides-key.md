@@ -1,6 +1,6 @@
 # core-305: a rejected row hides a row with a key from the check of `--restart`
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: a wrong value without a fault, but only for a file that mixes rows with and without keys and has a bad row. It is a remainder of clients-263.
 - Promise: C8, and docs/load.md (`--restart` is refused if a row with a key is followed by an `update` without one).
@@ -10,3 +10,4 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - d1ffc035: has it.
 - Script: `load/restart_after_rejected_row_repeats_script.py`
 - `VIOLATION: --restart exited with 3; L1 is {'stock': 4}, expected the stock 7`
+- Fix: a row without a key no longer clears its id from the check. Cost: such a file cannot be restarted with its keys, even if that row is valid. The script failed without the fix.

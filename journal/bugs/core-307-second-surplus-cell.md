@@ -1,6 +1,6 @@
 # core-307: `--trailing-delimiters` now accepts rows with a second surplus cell, and shifts their values
 
-Open. A model tester found it on real processes. No fix was tried, and the script is expected to fail.
+A model tester found it on real processes.
 
 - Severity: wrong values with exit code 0, without a fault. It needs an unquoted delimiter and an empty last column in half of the rows. New with 119bbf48; it widens clients-178 from nearly all rows to half.
 - Promise: C8.
@@ -10,3 +10,4 @@ Open. A model tester found it on real processes. No fix was tried, and the scrip
 - d1ffc035: does not have it.
 - Script: `load/trailing_delimiters_accept_second_surplus_cell.py`
 - `VIOLATION: exit code 0; A9 is {'title': 'lamp', 'price': 'red', 'note': 20}, expected no document`
+- Fix: the option lowers the ratio only for the smallest number of surplus cells. Cost: none. The script failed without the fix.

@@ -173,7 +173,13 @@ public final class ClusterNode {
             formation::compareStateWithPeers,
             this::readLatestState);
     replication.setMembershipCheck(membershipCheck);
-    clusterClock = new ClusterClock(runtime, transport, this::listNodesLiveFirst);
+    clusterClock =
+        new ClusterClock(
+            runtime,
+            transport,
+            this::listNodesLiveFirst,
+            config.roles().contains(NodeRole.DATA)
+                || config.roles().contains(NodeRole.CLUSTER_MANAGER));
     confirmedClock =
         new ConfirmedClock(
             clusterClock,

@@ -106,7 +106,7 @@ final class ShardCluster {
                       .copy(new DiskExportFiles(context.disk()));
               searchStores.put(node, searchStore);
               ClusterClock clock =
-                  new ClusterClock(context.runtime(), context.transport(), this::listNodeIds);
+                  new ClusterClock(context.runtime(), context.transport(), this::listNodeIds, true);
               return new ShardHost(
                   context.runtime(),
                   context.transport(),

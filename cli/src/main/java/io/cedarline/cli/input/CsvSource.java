@@ -135,10 +135,11 @@ final class CsvSource implements RowSource {
     }
     long shorterRowCount = 0;
     for (Map.Entry<Integer, Long> entry : rowCountsByCellCount.entrySet()) {
+      boolean isDeclared =
+          options.hasTrailingDelimiters
+              && entry.getKey().equals(rowCountsByCellCount.higherKey(columnCount));
       int minRatio =
-          options.hasTrailingDelimiters || entry.getKey() <= header.values().size()
-              ? 1
-              : ROWS_PER_SHORTER_ROW;
+          isDeclared || entry.getKey() <= header.values().size() ? 1 : ROWS_PER_SHORTER_ROW;
       if (entry.getValue() >= shorterRowCount * minRatio) {
         maxCellCount = entry.getKey();
       }

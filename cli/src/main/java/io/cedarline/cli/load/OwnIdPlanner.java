@@ -45,10 +45,12 @@ record OwnIdPlanner(
     checkLegacyKeys(local);
     LoadRecord record = request.createRecord(false);
     boolean isRestart = previous != null || isSuperseded;
-    if (isRestart || (request.flags().restarts && !records.restoredFrom().isEmpty())) {
+    if (isRestart
+        || (request.flags().restarts
+            && (!records.restoredFrom().isEmpty() || index.countDocuments() > 0))) {
       RestartCheck.checkKeyedRows(source);
     }
-    if (previous == null && request.flags().allowsUnrecorded) {
+    if (previous == null) {
       // The record of an attempt that timed out may still be stored. It must then be this load's.
       String digest = record.mappingsDigest();
       record =

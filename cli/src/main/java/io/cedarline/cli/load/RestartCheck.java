@@ -65,7 +65,6 @@ final class RestartCheck {
       keyedIdHashes.add(idHash);
     } else {
       keylessIdHashes.add(idHash);
-      keyedIdHashes.remove(idHash);
     }
   }
 

@@ -40,7 +40,7 @@ class RestartCheckTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> RestartCheck.checkKeyedRows(scanContent(KEYED_ROW + update)))
         .withMessageContaining("line 2");
-    assertThatNoException()
+    assertThatIllegalArgumentException()
         .isThrownBy(
             () -> RestartCheck.checkKeyedRows(scanContent(KEYED_ROW + KEYLESS_ROW + update)));
   }

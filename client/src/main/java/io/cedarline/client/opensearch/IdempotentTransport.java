@@ -95,12 +95,12 @@ public record IdempotentTransport(ApacheHttpClient5Transport delegate)
         convertOptions(Objects.requireNonNullElse(requestOptions, options()));
     ApacheHttpClient5Options.Builder builder = options.toBuilder();
     if (findKey(options.headers()).isEmpty()) {
-      // The delegate does not send the headers of a generic request.
-      builder.addHeader(
-          KEY_HEADER,
-          findKey(requestHeaders.entrySet())
-              .or(() -> findKey(TransportInternals.listDefaultHeaders(delegate)))
-              .orElseGet(IdempotencyKeys::generateKey));
+      // The delegate sends its default headers, but not those of a generic request.
+      Optional<String> requestKey = findKey(requestHeaders.entrySet());
+      if (requestKey.isPresent()
+          || findKey(TransportInternals.listDefaultHeaders(delegate)).isEmpty()) {
+        builder.addHeader(KEY_HEADER, requestKey.orElseGet(IdempotencyKeys::generateKey));
+      }
     }
     // The delegate creates one response consumer for each attempt.
     HttpAsyncResponseConsumerFactory factory = options.getHttpAsyncResponseConsumerFactory();

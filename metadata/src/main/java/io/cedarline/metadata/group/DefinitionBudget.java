@@ -107,23 +107,34 @@ record DefinitionBudget(long maxCharacterCount) {
     return (long) definition.settingsJson().length() + definition.mappingsJson().length();
   }
 
-  /** Every replica logs its index's definitions. Returns a node's mean once all are placed. */
+  /**
+   * Every replica logs its index's definition. Returns the mean of a node with both kinds of
+   * replicas, once all are placed.
+   */
   private static long countReplicatedCharacters(ClusterState state) {
-    long holderCount =
-        state.nodes().values().stream()
-            .filter(node -> node.hasRole(NodeRole.DATA) || node.hasRole(NodeRole.SEARCH))
-            .count();
     long characterCount = 0;
     for (IndexMetadata index : state.indices().values()) {
       long shardCount =
           findReshard(state, index)
               .map(Task::target)
               .orElseGet(() -> (long) state.getRoutes(index.uuid()).size());
-      int copyCount =
-          VoterCounts.computeTarget(state, index) + index.parseSettings().getSearchReplicaCount();
-      characterCount += countCharacters(index) * shardCount * Math.min(copyCount, holderCount);
+      long definitionLength =
+          index.getDefinitions().stream()
+              .mapToLong(DefinitionBudget::countCharacters)
+              .max()
+              .orElse(0);
+      double share =
+          computeShare(state, NodeRole.DATA, VoterCounts.computeTarget(state, index))
+              + computeShare(state, NodeRole.SEARCH, index.parseSettings().getSearchReplicaCount());
+      characterCount += (long) (Math.min(1, share) * definitionLength * shardCount);
     }
-    return characterCount / Math.max(1, holderCount);
+    return characterCount;
+  }
+
+  /** Returns the fraction of an index's shards that one node with {@code role} holds. */
+  private static double computeShare(ClusterState state, NodeRole role, int copyCount) {
+    long nodeCount = state.nodes().values().stream().filter(node -> node.hasRole(role)).count();
+    return (double) copyCount / Math.max(1, nodeCount);
   }
 
   private static Optional<Task> findReshard(ClusterState state, IndexMetadata index) {

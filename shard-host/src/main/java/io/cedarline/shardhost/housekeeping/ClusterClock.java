@@ -52,6 +52,7 @@ public final class ClusterClock implements Clock {
 
   private final NodeRuntime runtime;
   private final Transport transport;
+  private final boolean hasVote;
   private final Supplier<List<NodeId>> clusterNodes;
   private volatile Origins origins;
   private volatile CompletableFuture<Void> stepComparison = CompletableFuture.completedFuture(null);
@@ -73,7 +74,11 @@ public final class ClusterClock implements Clock {
 
   /** {@code clusterNodes} yields the nodes whose clocks count, the live ones first. */
   public ClusterClock(
-      NodeRuntime runtime, Transport transport, Supplier<List<NodeId>> clusterNodes) {
+      NodeRuntime runtime,
+      Transport transport,
+      Supplier<List<NodeId>> clusterNodes,
+      boolean hasVote) {
+    this.hasVote = hasVote;
     this.runtime = runtime;
     this.transport = transport;
     this.clusterNodes = clusterNodes;
@@ -262,7 +267,7 @@ public final class ClusterClock implements Clock {
 
   /** Returns whether this node's clock counts, which that of a search-only node does not. */
   boolean hasVote() {
-    return listNodes().contains(transport.getLocalNode());
+    return hasVote;
   }
 
   /** Counts this node and its peers, or returns 0 while the cluster's nodes are unknown. */

@@ -119,7 +119,7 @@ class ClockVoteTest {
       runtime.shiftWallClock(clockError);
       Transport transport = network.createTransport(id, runtime);
       EventLoop loop = runtime.createEventLoop("control");
-      ClusterClock clock = new ClusterClock(runtime, transport, () -> ids);
+      ClusterClock clock = new ClusterClock(runtime, transport, () -> ids, true);
       ConfirmedClock confirmedClock =
           new ConfirmedClock(
               clock, new SimulatedDisk(scheduler.createRandom()), Path.of("/"), loop, () -> true);
