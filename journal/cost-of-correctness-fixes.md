@@ -59,3 +59,39 @@ with the fixes of core-1 and J12. The figures are CPU µs per search; the query 
 | 6 | Yes | 588 (253) | 512 (237) | 503 (205) | 5 |
 
 Only the query phase of navigation is slower in all three pairs, by 4 to 9%. An index that does not fit in the node's resident data pays more, and was not timed.
+
+# The cost of the fixes after 0.4.0
+
+Release 0.4.0 (c592f110) and the fixed code ran alternately, the release first, on one virtual machine with 32 AMD EPYC cores and synthetic data. No run had a wrong answer or a failed request.
+The figures are in the order of the runs. The phases are short, and the indices small.
+
+## Edits at 273cb920
+
+`cedarline bench edits --listings 200000 --warmup 15s --duration 6s`
+
+| | 0.4.0 | Fixed | Medians |
+|---|---|---|---|
+| CPU per single edit, µs | 620, 602, 659 | 713, 650, 592 | +5% |
+| CPU per edit in bulks, µs | 230, 239, 223 | 242, 233, 225 | +1% |
+| Single edits a second | 34,532, 36,129, 33,916 | 31,038, 33,949, 36,407 | -2% |
+| Edits a second in bulks | 80,465, 79,024, 86,544 | 83,615, 87,689, 92,228 | +9% |
+| Time that the cores waited for the host, s | 5, 1, 2 | 9, 6, 2 | |
+
+The ranges overlap in every row, so this excludes only a large cost.
+
+## Searches at 23bb163e
+
+`cedarline bench storefront --listings 200000 --warmup 10s --duration 5s --checked-searches 100`. No later commit changes the search path. Each run followed one of `edits`, whose figures were not kept.
+
+| CPU per search, µs | 0.4.0 | Fixed | Medians |
+|---|---|---|---|
+| Ranked | 524, 502, 501 | 583, 549, 543 | +9% |
+| Text | 512, 492, 484 | 566, 595, 573 | +16% |
+| Navigation | 433, 418, 435 | 538, 494, 484 | +14% |
+| Query phase, ranked | 214, 205, 200 | 231, 224, 216 | +9% |
+| Query phase, text | 217, 202, 206 | 234, 234, 220 | +13% |
+| Query phase, navigation | 145, 133, 142 | 151, 149, 145 | +5% |
+| Time that the cores waited for the host, s | 51, 2, 3 | 9, 3, 17 | |
+
+**A search takes 9 to 16% more CPU, and every run is above the release's range.** Most of that lies outside the query phase. The fixes were not timed one by one.
+The same runs gave 583, 509 and 555 µs for an edit on that one node with 0.4.0, and 251, 363 and 277 with the fixes, which is unexplained.

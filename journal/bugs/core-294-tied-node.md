@@ -5,4 +5,4 @@
 A node that is two days ahead joins a first node without indices. An index is created while the two clocks tie, and a second fast node joins. Expiry then deleted 63 of 100 live documents.
 
 - **Cause:** the first node was never a sole node with indices, and never had a majority, so it takes the first one for no jump.
-- **Left to try:** count a node as its own majority also if it was the only node earlier in its process, and has indices now. It was found too late to be tested.
+- **Left to try:** count a node as its own majority also if it was the only node earlier in its process, and has indices now. The tester's scratch build with that rule passed four scripts once. It was not adopted, because every change of these rules so far caused a new bug, and nobody could test it further.

@@ -3,6 +3,7 @@ package io.cedarline.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarline.common.runtime.ThreadPriority;
+import io.cedarline.common.simulation.KnownIssue;
 import io.cedarline.common.simulation.SeedRange;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,12 @@ class ClusterSimulationTest {
   void invariantsHoldWithSearchReplicas() {
     SeedRange.fromProperty("1..100")
         .runAll(seed -> new ClusterSimulation(seed, EXCLUDED_ACTIONS, true).run());
+  }
+
+  @Test
+  @KnownIssue(id = "core-310", message = "a feed lags")
+  void snapshotOfSeed900313Finishes() {
+    new ClusterSimulation(900_313, EXCLUDED_ACTIONS, true).run();
   }
 
   @Test
