@@ -10,4 +10,4 @@ A model tester found it on real processes.
 - d1ffc035: has it.
 - Script: `load/restart_from_fresh_state_reverts_rows.py`
 - `VIOLATION: --restart exited with 0; L1 is {'price': 100}, expected the price 80`
-- Fix: `--restart` runs the check in every index that has documents. Cost: it also refuses a new file of that form there. Without `--restart`, such a changed file from a new state directory is still taken for new; see clients-267. The script failed without the fix.
+- Fix: `--restart` runs the check in every index that has the record of a load. Counting its documents was tried first: that added a refresh, which failed `LoadIT`, and missed core-321. Cost: it also refuses a new file of that form there. Without `--restart`, such a changed file from a new state directory is still taken for new; see clients-267. The script failed without the fix.

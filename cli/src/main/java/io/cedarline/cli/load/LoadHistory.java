@@ -34,7 +34,7 @@ final class LoadHistory {
   /** Returns the record of a load of {@code request} that ended before its first row. */
   Optional<LoadRecord> findRowlessRecord(LoadRequest request) {
     return checkpoints.stream()
-        .filter(checkpoint -> !checkpoint.mayHaveWritten())
+        .filter(checkpoint -> checkpoint.endRow() == 0 && !checkpoint.getRecord().complete())
         .map(Checkpoint::getRecord)
         .filter(record -> request.hasContentOf(record) && request.hasOptionsOf(record))
         .findFirst();

@@ -47,7 +47,7 @@ record OwnIdPlanner(
     boolean isRestart = previous != null || isSuperseded;
     if (isRestart
         || (request.flags().restarts
-            && (!records.restoredFrom().isEmpty() || index.countDocuments() > 0))) {
+            && (!records.restoredFrom().isEmpty() || !records.loads().isEmpty()))) {
       RestartCheck.checkKeyedRows(source);
     }
     if (previous == null) {
